@@ -49,7 +49,7 @@ groups:
       - alert: PiecelogSlowWrites
         expr: >
           histogram_quantile(0.99, sum by (instance, method, le)
-          (rate(piecelog_request_duration_seconds_bucket{method=~"Commit|UploadPart|UploadPiece"}[5m]))) > 0.05
+          (rate(piecelog_request_duration_seconds_bucket{method=~"Commit|UploadPart"}[5m]))) > 0.05
         for: 5m
         labels: { severity: warning }
         annotations:

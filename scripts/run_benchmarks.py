@@ -115,7 +115,7 @@ def format_server_latency(nodes: list[dict[str, Any]]) -> str:
 
     return "".join(
         f", {method} {1000 * sum_metric('sum', method) / count:.2f} ms"
-        for method in ["UploadPiece", "Commit"]
+        for method in ["UploadPart", "Commit"]
         if (count := sum_metric("count", method))
     )
 

@@ -21,8 +21,8 @@ pub use data_usage::{DataUsage, FileUsage, VersionHolders, collect_data_usage, f
 pub use fsck::{FileDamage, FsckReport, verify_path};
 pub use node_status::NodeStatus;
 pub use operations::{
-    change_node, create_token, fetch_settings, find_node, find_node_with_name, list_tokens,
-    recover_groups, revoke_token, update_settings,
+    change_node, create_token, declare_disks_lost, fetch_settings, find_node, find_node_with_name,
+    list_tokens, recover_groups, revoke_token, update_settings,
 };
 pub use path_status::{
     FileSummary, PathKind, PathStatus, describe_path, get_path_status, list_directory,

@@ -16,6 +16,7 @@ use piecelog_proto::membership::{
     ListTokens, NodeChange, RecoverGroups, RevokeToken, SetClusterSettings, TokenInfo,
 };
 use piecelog_proto::namespace::RepeatDeletions;
+use piecelog_proto::storage::DeclareDisksLost;
 use piecelog_proto::{FileId, GroupId, NodeId, Request, Role, RpcError, format_error};
 use piecelog_rpc::Secret;
 use tokio::time::Instant;
@@ -79,6 +80,17 @@ pub async fn change_node(client: &Client, node: NodeId, change: NodeChange) -> R
             "the root group may have stopped waiting for node {node}; repeat the command: {error}"
         ),
         _ => error,
+    })
+}
+
+/// Lets the storage groups of `node` stop waiting for its absent disks, and returns their directories.
+pub async fn declare_disks_lost(client: &Client, node: NodeId) -> Result<Vec<String>> {
+    let call = client.router().call_member(node, &DeclareDisksLost, client.options().timeout);
+    call.await.map_err(|error| match error {
+        RpcError::Failed(error) => error,
+        _ => {
+            format_error!(OutcomeUnknown, "node {node} must run and have the storage role: {error}")
+        }
     })
 }
 

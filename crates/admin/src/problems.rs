@@ -69,11 +69,18 @@ fn add_node_problems(problems: &mut Vec<String>, node: &NodeStatus, nodes: &[Nod
     if !storage.has_rejoined {
         problems.push(format!("{name} has not rejoined its storage groups."));
     }
+    for directory in &storage.absent_disks {
+        problems.push(format!(
+            "{name} runs without the disk of {directory:?}, which may hold the last copies of pieces. \
+             If this persists, restart {name} with that disk, or run `piecelog node \
+             declare-disks-lost {name}`."
+        ));
+    }
     if node.is_drained && storage.piece_count > 0 {
         problems.push(format!(
-            "{name} has yet to hand over {} pieces. Those of a crashed writer remain for \
-             `lease_timeout`. If this persists, upgrade and start all storage nodes with all of \
-             their disks, and only then remove the files that `piecelog fsck` reports as unreadable.",
+            "{name} has yet to hand over {} pieces. If this persists, start all storage nodes with \
+             all of their disks, and only then remove the files that `piecelog fsck` reports as \
+             unreadable.",
             storage.piece_count
         ));
     }

@@ -19,13 +19,13 @@ const FAILURE_RETENTION: Duration = Duration::from_hours(1);
 pub(crate) struct Failures {
     /// The unreported images of each worker. Unlike their assignments, they do not expire.
     running_keys: BTreeMap<NodeId, Vec<ImageKey>>,
-    streaks: BTreeMap<ImageKey, Streak>,
+    failures_by_image: BTreeMap<ImageKey, ConsecutiveFailures>,
     /// The number of successful rounds of tasks, which show that there is no outage.
     success_count: u64,
 }
 
 /// The consecutive failures of one image.
-struct Streak {
+struct ConsecutiveFailures {
     count: i32,
     last_time: Instant,
     /// `Failures::success_count` at the first and at the last failure.
@@ -41,26 +41,26 @@ impl Failures {
         let Some(keys) = self.running_keys.remove(&worker) else { return };
         if !has_failed {
             self.success_count += 1;
-            return keys.iter().for_each(|key| _ = self.streaks.remove(key));
+            return keys.iter().for_each(|key| _ = self.failures_by_image.remove(key));
         }
         let (now, success_counts) = (Instant::now(), [self.success_count; 2]);
-        self.streaks.retain(|_, streak| now - streak.last_time < FAILURE_RETENTION);
+        self.failures_by_image.retain(|_, failures| now - failures.last_time < FAILURE_RETENTION);
         for key in keys {
-            let new_streak = Streak { count: 0, last_time: now, success_counts };
-            let streak = self.streaks.entry(key).or_insert(new_streak);
-            (streak.count, streak.last_time) = (streak.count.saturating_add(1), now);
-            streak.success_counts[1] = self.success_count;
+            let no_failures = ConsecutiveFailures { count: 0, last_time: now, success_counts };
+            let failures = self.failures_by_image.entry(key).or_insert(no_failures);
+            (failures.count, failures.last_time) = (failures.count.saturating_add(1), now);
+            failures.success_counts[1] = self.success_count;
         }
     }
 
     /// Returns the divisor of the score of `key`. An image that has failed only while no task
     /// succeeded gets one attempt without a penalty once another has.
     pub fn get_penalty(&self, key: ImageKey) -> f64 {
-        let streak = self.streaks.get(&key).filter(|streak| {
-            let [first, last] = streak.success_counts;
+        let failures = self.failures_by_image.get(&key).filter(|failures| {
+            let [first, last] = failures.success_counts;
             let has_outage_ended = first == last && last < self.success_count;
-            streak.last_time.elapsed() < FAILURE_RETENTION && !has_outage_ended
+            failures.last_time.elapsed() < FAILURE_RETENTION && !has_outage_ended
         });
-        streak.map_or(1.0, |streak| FAILURE_PENALTY.powi(streak.count - 1))
+        failures.map_or(1.0, |failures| FAILURE_PENALTY.powi(failures.count - 1))
     }
 }

@@ -5,7 +5,7 @@
 //! ordinary client. An image changes no content, so neither has state that must survive a crash,
 //! and a repeated or abandoned task only wastes work.
 
-mod credits;
+mod byte_budgets;
 mod failures;
 mod ranking;
 mod read_costs;

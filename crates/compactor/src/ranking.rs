@@ -38,7 +38,7 @@ impl Rating {
     pub fn new(
         inputs: &ImageInputs,
         fetch_count: f64,
-        has_credit: bool,
+        has_budget: bool,
         options: &SchedulerOptions,
     ) -> Self {
         let cost_bytes = inputs.visible_bytes + REWRITE_FETCH_COUNT * options.fetch_cost_bytes;
@@ -62,14 +62,14 @@ impl Rating {
             compute_stability(if is_latest { inputs.block_idle_ms } else { inputs.file_idle_ms });
         let (initial_weight, final_weight) = get_weights(inputs.key.version);
         let score = compute_score(initial_weight + (final_weight - initial_weight) * stability);
-        let may_use_credit = has_credit && is_latest && inputs.piece_count > 1;
+        let may_use_budget = has_budget && is_latest && inputs.piece_count > 1;
         let have_writes_ended = compute_stability(inputs.file_idle_ms) >= ENDED_WRITES_STABILITY;
         Self {
             key: inputs.key,
             score,
             cost_bytes,
-            is_due: score >= 1.0 || (may_use_credit && have_writes_ended),
-            becomes_due: compute_score(final_weight) >= 1.0 || may_use_credit,
+            is_due: score >= 1.0 || (may_use_budget && have_writes_ended),
+            becomes_due: compute_score(final_weight) >= 1.0 || may_use_budget,
             have_writes_ended,
         }
     }

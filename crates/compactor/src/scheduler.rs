@@ -11,7 +11,7 @@ use piecelog_proto::plan::ReadPlan;
 use piecelog_proto::{ByteRange, FileId, FileKey, GroupId, NodeId};
 use tokio::time::Instant;
 
-use crate::credits::Credits;
+use crate::byte_budgets::ByteBudgets;
 use crate::failures::Failures;
 use crate::ranking::Rating;
 use crate::read_costs::ReadCosts;
@@ -54,7 +54,7 @@ struct Assignment {
 #[derive(Default)]
 struct SchedulerState {
     survey: Survey,
-    credits: Credits,
+    byte_budgets: ByteBudgets,
     /// By the result of [`get_task_key`].
     failures: Failures,
     last_survey_time: Option<Instant>,
@@ -114,8 +114,8 @@ impl Scheduler {
             state.last_survey_time = Some(Instant::now());
             let read_files = self.reads.lock().as_mut().map(|(_, files)| std::mem::take(files));
             read_files.into_iter().flatten().for_each(|file| state.survey.add_file(file));
-            state.credits.remove_expired();
-            let rate_inputs = |inputs: &_| self.rate_inputs(log, inputs, &state.credits);
+            state.byte_budgets.remove_expired();
+            let rate_inputs = |inputs: &_| self.rate_inputs(log, inputs, &state.byte_budgets);
             let images = state.survey.find_due_images(log, rate_inputs);
             state.merge_candidates(images);
         }
@@ -126,7 +126,12 @@ impl Scheduler {
         tasks.map(|keys| build_task(log, request.group, keys)).collect()
     }
 
-    fn rate_inputs(&self, log: &LogState, inputs: &ImageInputs, credits: &Credits) -> Rating {
+    fn rate_inputs(
+        &self,
+        log: &LogState,
+        inputs: &ImageInputs,
+        byte_budgets: &ByteBudgets,
+    ) -> Rating {
         let ImageKey { file, version, block_index } = inputs.key;
         let fetch_count = match (version, &*self.reads.lock()) {
             (ImageVersion::Latest, Some((costs, _))) => {
@@ -134,7 +139,7 @@ impl Scheduler {
             }
             _ => 0.0,
         };
-        Rating::new(inputs, fetch_count.into(), credits.has_credit(file), &self.options)
+        Rating::new(inputs, fetch_count.into(), byte_budgets.has_budget(file), &self.options)
     }
 
     /// Takes the best candidates that are still due.
@@ -155,7 +160,7 @@ impl Scheduler {
         {
             let task_key = get_task_key(known.key);
             let current = (log.get_image_inputs(known.key))
-                .map(|inputs| self.rate_inputs(log, &inputs, &state.credits))
+                .map(|inputs| self.rate_inputs(log, &inputs, &state.byte_budgets))
                 .filter(|current| current.is_due && !state.assignments.contains_key(&task_key));
             let Some(current) = current else {
                 continue;
@@ -167,8 +172,8 @@ impl Scheduler {
             state.failures.record_start(request.worker, task_key);
             let earned_bytes =
                 current.cost_bytes as i64 * if current.score >= 1.0 { 1 } else { -1 };
-            let credit_expiry_time = Instant::now() + self.options.stabilization_time;
-            state.credits.add_bytes(current.key.file, earned_bytes, credit_expiry_time);
+            let budget_expiry_time = Instant::now() + self.options.stabilization_time;
+            state.byte_budgets.add_bytes(current.key.file, earned_bytes, budget_expiry_time);
             // A base image shares its unchanged bytes with this one, and frees the inputs of both.
             let base_key = ImageKey { version: ImageVersion::Base, ..current.key };
             let includes_base = current.key.version == ImageVersion::Latest

@@ -302,18 +302,3 @@ fn set_state(map: &mut ClusterMap, node: NodeId, state: NodeState) {
 fn get_hosts(map: &mut ClusterMap, group: GroupId) -> &mut Vec<NodeId> {
     map.raft_groups.get_mut(&group).expect("Raft groups are never removed")
 }
-
-/// Below `level` 3, the only command drops all `candidates`, so it needs all of them in `nodes`.
-pub fn build_drop_command(
-    level: u32,
-    nodes: &[NodeId],
-    candidates: &[NodeId],
-) -> Option<MembershipCommand> {
-    if nodes.is_empty() {
-        None
-    } else if level >= 3 {
-        Some(MembershipCommand::DropNodes(nodes.to_vec()))
-    } else {
-        (nodes == candidates).then_some(MembershipCommand::DropDepartedNodes)
-    }
-}

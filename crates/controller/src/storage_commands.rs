@@ -41,10 +41,12 @@ fn apply_command(map: &mut ClusterMap, command: &StorageCommand, new_epoch: Epoc
         }
         StorageCommand::ReplaceMember { storage_group, epoch, old_member, new_member } => {
             require_active(map, new_member)?;
+            let stores_several_slots = map.format_version >= 4;
             let group = find_group(map, storage_group, epoch)?;
             let mut members = group.current.members.clone();
             let slot = members.iter().position(|&member| member == old_member)?;
-            require(may_take_slot(group, new_member, slot))?;
+            require(!members.contains(&new_member))?;
+            require(stores_several_slots || may_take_slot(group, new_member, slot))?;
             members[slot] = new_member;
             begin_epoch(group, new_epoch, members);
         }
@@ -56,8 +58,13 @@ fn apply_command(map: &mut ClusterMap, command: &StorageCommand, new_epoch: Epoc
             groups.for_each(|group| begin_epoch(group, new_epoch, group.current.members.clone()));
         }
         StorageCommand::CompleteChange { storage_group, epoch } => {
-            let group = find_group(map, storage_group, epoch);
-            group.filter(|group| !group.previous.is_empty())?.previous.clear();
+            let group = find_group(map, storage_group, epoch)?;
+            require(!group.previous.is_empty())?;
+            let holders = group.list_holders();
+            group.previous.clear();
+            if map.format_version >= 4 {
+                record_former_members(map, storage_group, holders);
+            }
         }
         StorageCommand::SplitGroup { storage_group, epoch, halves } => {
             require(map.format_version >= 2 && halves[0] != halves[1])?;
@@ -80,6 +87,14 @@ fn apply_command(map: &mut ClusterMap, command: &StorageCommand, new_epoch: Epoc
     Some(())
 }
 
+fn record_former_members(map: &mut ClusterMap, id: StorageGroupId, holders: Vec<NodeId>) {
+    let group = map.storage_groups.get_mut(&id).expect("the caller has found the group");
+    group.former_members.extend(holders);
+    group
+        .former_members
+        .retain(|node| !group.current.members.contains(node) && map.nodes.contains_key(node));
+}
+
 fn create_group(map: &mut ClusterMap, id: StorageGroupId, group: StorageGroup) -> Option<()> {
     group.current.members.iter().try_for_each(|&member| require_active(map, member))?;
     require_unused_id(map, id)?;
@@ -91,8 +106,7 @@ fn require_unused_id(map: &ClusterMap, id: StorageGroupId) -> Option<()> {
     require(!map.storage_groups.contains_key(&id) && !map.split_groups.contains_key(&id))
 }
 
-/// A holder of a coded group keeps its slot until a complete change has removed it. In another
-/// slot, it would replace shards that the incomplete change still needs.
+/// Returns whether `node` can take `slot` without storing a second shard of the group's pieces.
 pub fn may_take_slot(group: &StorageGroup, node: NodeId, slot: usize) -> bool {
     !group.current.members.contains(&node)
         && (!group.scheme.is_coded() || group.find_slot(node).is_none_or(|held| held == slot))

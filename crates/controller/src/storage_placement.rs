@@ -20,7 +20,6 @@ use piecelog_proto::cluster::{
     ClusterMap, NodeInfo, NodeState, REPLICA_COUNT, RedundancyScheme, StorageGroup,
 };
 use piecelog_proto::repair::StorageCommand;
-use piecelog_proto::usage::NodeUsage;
 use piecelog_proto::{NodeId, StorageGroupId};
 
 use self::balance::Balancer;
@@ -30,7 +29,7 @@ use self::pressure::plan_pressure_commands;
 pub use self::slot_deficits::SlotDeficits;
 pub use self::space::ClusterUsage;
 use self::space::Space;
-use crate::storage_commands::{apply_storage_commands, may_take_slot};
+use crate::storage_commands::apply_storage_commands;
 
 /// The number of eligible nodes, least loaded first, that an optional move tries.
 const MAX_OPTIONAL_TARGET_COUNT: usize = 16;
@@ -42,8 +41,6 @@ pub fn plan_storage_commands(
     expired_nodes: &BTreeSet<NodeId>,
     usage: &ClusterUsage,
 ) -> Vec<StorageCommand> {
-    // Nodes report nothing in format version 1.
-    let usage = if map.format_version >= 2 { usage } else { &assume_empty_nodes(map) };
     let domains = Domains::new(map);
     // A split group has a lower ID than its halves, so no ID is reused.
     let next_group_id = map.storage_groups.keys().last().map_or(0, |id| id.0 + 1);
@@ -76,11 +73,6 @@ pub fn plan_storage_commands(
         Balancer::new(&map, &domains, &mut plan).replace_blocked_members();
     }
     pressure_commands.into_iter().flatten().chain(plan.commands.into_values()).collect()
-}
-
-fn assume_empty_nodes(map: &ClusterMap) -> ClusterUsage {
-    let usage = NodeUsage { capacity_bytes: 1, free_bytes: 1, ..NodeUsage::default() };
-    map.nodes.keys().map(|&node| (node, usage.clone())).collect()
 }
 
 /// The commands so far, and the space that will be in use after them.
@@ -126,11 +118,6 @@ enum Reason {
 
 pub fn is_active_storage_node(info: &NodeInfo) -> bool {
     info.roles.storage && info.state == NodeState::Active
-}
-
-/// Returns whether `node` will never answer again.
-pub fn is_lost(map: &ClusterMap, node: NodeId) -> bool {
-    map.nodes.get(&node).is_none_or(|info| info.state == NodeState::Lost)
 }
 
 /// Returns whether the active nodes can fill the slots so that the loss of a domain loses no data.
@@ -188,7 +175,7 @@ impl<'a, 'b> Planner<'a, 'b> {
         for (id, group) in self.list_groups() {
             let mut members = group.current.members.clone();
             // A member that is down has priority for the last eligible node.
-            members.sort_by_key(|&node| !is_lost(self.map, node) && self.map.is_node_up(node));
+            members.sort_by_key(|&node| !self.map.is_node_lost(node) && self.map.is_node_up(node));
             for member in members {
                 let is_active = self.map.nodes.get(&member).is_some_and(is_active_storage_node);
                 if !is_active || self.expired_nodes.contains(&member) {
@@ -307,7 +294,7 @@ impl<'a, 'b> Planner<'a, 'b> {
             (targets.iter().copied())
                 .filter(|&node| candidates.may_join(&others, node))
                 .chain(candidates.list_eligible(&others, group_limit))
-                .filter(|&node| may_take_slot(group, node, slot))
+                .filter(|&node| !group.current.members.contains(&node))
         };
         let keeps_balance = |&node: &NodeId| space.may_gain_slot(id, node);
         let find_best_node = || {

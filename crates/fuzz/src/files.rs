@@ -31,7 +31,7 @@ pub fn read_pieces(recording: &Recording, input: &[u8]) -> Result<()> {
         };
         for group in store.list_storage_groups() {
             for piece in store.list_pieces(group, None, 1000) {
-                let _ = store.read_piece(piece.id).await;
+                let _ = store.read_piece(piece.get_part_id()).await;
             }
         }
     })

@@ -183,6 +183,11 @@ impl ClusterMap {
         self.nodes.get(&node).is_some_and(|info| info.is_up)
     }
 
+    /// Returns whether `node` will never answer again.
+    pub fn is_node_lost(&self, node: NodeId) -> bool {
+        self.nodes.get(&node).is_none_or(|info| info.state == NodeState::Lost)
+    }
+
     /// Returns the number of Raft groups and storage groups for which `node` may hold data.
     pub fn count_groups(&self, node: NodeId) -> usize {
         let holders = self.storage_groups.values().map(StorageGroup::list_holders);
@@ -198,8 +203,7 @@ impl ClusterMap {
     /// Returns whether all voters of `group` are lost. The further hosts of a pending change do not
     /// vote yet.
     pub fn is_group_lost(&self, group: GroupId) -> bool {
-        let is_lost = |host| self.nodes.get(host).is_none_or(|node| node.state == NodeState::Lost);
-        self.raft_groups[&group].iter().take(REPLICA_COUNT).all(is_lost)
+        self.raft_groups[&group].iter().take(REPLICA_COUNT).all(|&host| self.is_node_lost(host))
     }
 
     pub fn list_log_groups(&self) -> impl Iterator<Item = GroupId> + '_ {

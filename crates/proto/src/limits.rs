@@ -10,9 +10,9 @@ pub const MAX_RUNS_PER_VERSION: usize = 1 << 19;
 pub const MAX_BODY_BYTES: usize = 64 << 20;
 /// The most bulk data in one frame.
 pub const MAX_PAYLOAD_BYTES: usize = 64 << 20;
-/// The most bytes that one `FetchFragments` request may ask for.
+/// The most bytes that one `FetchParts` request may ask for.
 pub const MAX_FETCH_BYTES: usize = 8 << 20;
-/// The most fragments in one `FetchFragments` request.
+/// The most fragments in one `FetchParts` request.
 pub const MAX_FETCH_FRAGMENTS: usize = 4096;
 /// The most ranges in one `ResolveRead` request.
 pub const MAX_RESOLVE_RANGES: usize = 4096;

@@ -12,8 +12,6 @@ define_methods! {
     800, Node: ChangeStorageGroups => Epoch;
     801, Node: ListPieces => PiecePage;
     802, Node: ListRecentPieces => RecentPieces;
-    803, Node: FetchPieces => Vec<PieceCopy>;
-    804, Reader: VerifyPieces => Vec<CopyStatus>;
     805, Node: FetchStoredParts => StoredParts;
     809, Reader: GetShardBytes => u64;
     810, Reader: VerifyParts => Vec<(CopyStatus, ChunkRanges)>;
@@ -32,7 +30,7 @@ pub struct OfferPieces {
 }
 
 /// Asks a node whose part of `piece` has released some of `live_chunks` to obtain them from the other
-/// holders. Needs format version 3.
+/// holders.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RestoreChunks {
     pub piece: PieceId,
@@ -74,7 +72,6 @@ pub enum StorageCommand {
         storage_group: StorageGroupId,
         epoch: Epoch,
     },
-    /// Needs format version 2.
     CreateCodedGroup {
         storage_group: StorageGroupId,
         scheme: RedundancyScheme,
@@ -88,13 +85,12 @@ pub enum StorageCommand {
         members: [NodeId; REPLICA_COUNT],
     },
     /// Replaces a group with two new ones that have its members and incomplete epochs, and about
-    /// half of its pieces each. Needs format version 2.
+    /// half of its pieces each.
     SplitGroup {
         storage_group: StorageGroupId,
         epoch: Epoch,
         halves: [StorageGroupId; 2],
     },
-    /// Needs format version 2.
     SetPressure {
         storage_group: StorageGroupId,
         pressure: SpacePressure,
@@ -110,14 +106,22 @@ pub struct ListPieces {
     pub start_after: Option<PieceId>,
 }
 
+/// What the absence of a piece from a node's answer proves.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ListingScope {
+    /// The first epoch since the node's last restart. It may have lost pieces of earlier ones.
+    pub first_epoch: Epoch,
+    /// Whether the node runs without a disk that may hold pieces of the epochs before `first_epoch`.
+    pub has_absent_disk: bool,
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct PiecePage {
     #[serde(with = "compact")]
     pub pieces: Vec<PieceId>,
     /// `None` on the last page.
     pub next_start_after: Option<PieceId>,
-    /// The first epoch since the recipient's last restart. It may have lost pieces of earlier ones.
-    pub first_epoch: Epoch,
+    pub scope: ListingScope,
     /// The cursor from which [`ListRecentPieces`] returns the pieces stored after this page.
     pub recent_cursor: u64,
 }
@@ -141,27 +145,8 @@ pub struct RecentPieces {
     pub is_synchronized: bool,
 }
 
-/// Reads whole pieces. The response covers a prefix of `pieces` that is not empty, and its payload
-/// is the concatenation of the valid copies.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct FetchPieces {
-    #[serde(with = "compact")]
-    pub pieces: Vec<PieceId>,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum PieceCopy {
-    /// `checksums` are the writer's.
-    Valid {
-        length: u32,
-        checksums: ChunkChecksums,
-    },
-    Missing,
-    Corrupt,
-}
-
-/// Like [`FetchPieces`], for format version 2: a part may be a shard, and the payload omits its
-/// released chunks.
+/// Reads the whole copies and shards of a prefix of `pieces`, which includes the first. The response
+/// payload is the concatenation of the valid parts, without their released chunks.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct FetchStoredParts {
     pub epoch: Epoch,
@@ -171,42 +156,34 @@ pub struct FetchStoredParts {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct StoredParts {
-    /// As in [`PiecePage`]. `None` if the recipient had not sealed the epochs before the requested one.
-    pub first_epoch: Option<Epoch>,
-    pub parts: Vec<StoredPart>,
+    /// `None` if the recipient had not sealed the epochs before the requested one.
+    pub scope: Option<ListingScope>,
+    /// For each piece, the parts that the recipient stores. An unreadable part is `None`.
+    pub parts: Vec<Vec<Option<StoredPart>>>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct StoredPart {
-    /// Describes the shard if there is one.
-    pub copy: PieceCopy,
+    /// Includes the released chunks.
+    pub length: u32,
+    /// The writer's checksums.
+    pub checksums: ChunkChecksums,
     pub shard: Option<Shard>,
     pub stripe_checksums: ChunkChecksums,
     pub released: ChunkRanges,
 }
 
-impl From<PieceCopy> for StoredPart {
-    fn from(copy: PieceCopy) -> Self {
-        let (shard, stripe_checksums, released) = Default::default();
-        Self { copy, shard, stripe_checksums, released }
-    }
-}
-
-/// Reads pieces and checks their checksums. The response covers a prefix of `pieces` that is not
-/// empty. The recipient repairs the corrupt ones afterwards.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct VerifyPieces {
-    #[serde(with = "compact")]
-    pub pieces: Vec<PieceId>,
-}
-
-/// Like [`VerifyPieces`], for format version 3. It also returns the released chunks of each part.
+/// Reads the recipient's part of each piece from the device, and returns its status and its released
+/// chunks. The response covers a prefix of `pieces` that is not empty. The recipient repairs the
+/// corrupt parts afterwards.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct VerifyParts {
     #[serde(with = "compact")]
     pub pieces: Vec<PieceId>,
     /// The recipient also verifies the metadata of their files, unless it has within this time.
     pub max_metadata_age_ms: u32,
+    /// Whether the reads count toward the recipient's repair rate.
+    pub is_throttled: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

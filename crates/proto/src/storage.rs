@@ -10,31 +10,23 @@ use crate::shard::Shard;
 use crate::{Epoch, NodeId, PieceId, StorageGroupId, define_methods};
 
 define_methods! {
-    400, Writer: UploadPiece => ();
-    401, Reader: FetchFragments => Vec<FragmentStatus>;
+    400, Writer: UploadPart => ();
+    401, Reader: FetchParts => Vec<FragmentStatus>;
     402, Reader: GetStorageStatus => StorageStatus;
-    410, Reader: FetchUnverified => Vec<FragmentStatus>;
-    411, Writer: UploadPart => ();
-    412, Reader: FetchParts => Vec<FragmentStatus>;
+    403, Admin: DeclareDisksLost => Vec<String>;
 }
 
 /// A node counts as full while less than this share of its space is free.
 pub const MIN_FREE_SHARE: f64 = 0.05;
 
-/// Stores the frame's payload as a piece. Success means that it is durable on the recipient under
+/// Stores the frame's payload as a copy or shard. Success means that it is durable on the recipient under
 /// `epoch`. A recipient whose map has a later epoch answers `StaleMap`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct UploadPiece {
+pub struct UploadPart {
     pub piece: PieceId,
     pub storage_group: StorageGroupId,
     pub epoch: Epoch,
     pub checksums: ChunkChecksums,
-}
-
-/// Like [`UploadPiece`], for a payload that is a shard or belongs to an image.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct UploadPart {
-    pub upload: UploadPiece,
     pub cause: UploadCause,
     /// The description and the stripe checksums of a shard. `None` for a copy.
     pub shard: Option<(Shard, ChunkChecksums)>,
@@ -55,23 +47,8 @@ pub struct Fragment {
     pub length: u32,
 }
 
-/// Returns one status per fragment. The response payload is the concatenation of those found.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct FetchFragments {
-    #[serde(with = "compact")]
-    pub fragments: Vec<Fragment>,
-}
-
-/// Like [`FetchFragments`], but a fragment of at least `min_length` bytes may be `Unverified`.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct FetchUnverified {
-    #[serde(with = "compact")]
-    pub fragments: Vec<Fragment>,
-    pub min_length: u32,
-}
-
-/// Like [`FetchUnverified`], for spans of both copies and shards. The response answers the parts of
-/// kind [`PartKind::Stripes`] after all others.
+/// Returns one status per fragment. The response payload is the concatenation of those found. A
+/// fragment of at least `min_length` bytes may be `Unverified`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct FetchParts {
     #[serde(with = "compact")]
@@ -82,11 +59,17 @@ pub struct FetchParts {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum PartKind {
     Copy,
-    /// A span of the shard of this slot. A node with the shard of another slot answers `NotFound`.
+    /// A span of the shard of this slot.
     Slot(u8),
-    /// Whole chunks of whichever shard the node has, for decoding. The offset and the length are
-    /// multiples of the chunk size, and may extend beyond the end of the shard.
-    Stripes,
+    /// Whole chunks for decoding, of the shard of this slot or else of any that the node has. The offset
+    /// and the length are multiples of the chunk size, and may extend beyond the end of the shard.
+    Stripes(u8),
+}
+
+impl PartKind {
+    pub fn is_stripes(self) -> bool {
+        matches!(self, Self::Stripes(_))
+    }
 }
 
 /// Describes the `length` bytes of a payload that answer [`PartKind::Stripes`].
@@ -116,7 +99,13 @@ pub enum FragmentStatus {
         checksums: ChunkChecksums,
     },
     Stripes(Box<StripeHeader>),
+    /// The read is slow, and the node has answered the other fragments without it. It may be asked again.
+    Delayed,
 }
+
+/// States that the absent disks of the recipient will not return, and returns their directories.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DeclareDisksLost;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct GetStorageStatus;
@@ -136,6 +125,8 @@ pub struct StorageStatus {
     /// The peers whose pieces the node must still obtain before its groups can complete a change.
     /// For a peer that is down, that lasts until it returns or an operator declares it lost.
     pub awaited_nodes: BTreeSet<NodeId>,
+    /// The directories of the disks that the node has started without, and that its groups may need.
+    pub absent_disks: Vec<String>,
     /// Whether the node accepts uploads. After a start, that needs one answer from the root group.
     pub has_rejoined: bool,
     /// The length of the pieces stored since the process started.

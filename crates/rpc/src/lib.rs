@@ -14,6 +14,7 @@ mod first_ready;
 mod frame;
 mod group_call;
 mod handshake;
+mod member_call;
 mod moved_nodes;
 mod pool;
 mod private_toml;

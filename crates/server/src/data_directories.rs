@@ -6,10 +6,13 @@
 //! A directory on a failed disk is left out. If it held the identity, the node takes a new one, and
 //! keeps the pieces on its other disks.
 
+mod opening;
+
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::{fmt, io};
 
+use parking_lot::Mutex;
 use piecelog_legacy::ValueKind;
 use piecelog_proto::cluster::{ClusterMap, NodeRoles};
 use piecelog_proto::codec::DecodeError;
@@ -21,9 +24,10 @@ use piecelog_runtime::control_file::{
     write_control_file,
 };
 use piecelog_runtime::{Environment, File, FileSystem, OpenMode, is_out_of_resources};
-use piecelog_storage::{is_disk_failure, report_slow_opening, report_unusable_disk};
+use piecelog_storage::report_unusable_disk;
 use serde::{Deserialize, Serialize};
 
+use self::opening::{UnopenedDirectory, open_directories};
 use crate::provisioning::generate_id;
 use crate::{NodeConfig, NodeError};
 
@@ -92,6 +96,11 @@ pub(crate) struct DataDirectories {
     /// The directory with the latest identity, or else the first that works.
     main_directory: PathBuf,
     directories: Vec<LockedDirectory>,
+    /// The storage role takes these.
+    unopened_directories: Mutex<Vec<UnopenedDirectory>>,
+    /// The directories that were opened after the start.
+    late_directories: Mutex<Vec<LockedDirectory>>,
+    /// The unopened directories of a node without the storage role.
     pub(crate) failed_disks: Vec<DiskStatus>,
 }
 
@@ -99,6 +108,7 @@ struct LockedDirectory {
     path: PathBuf,
     /// As it was when the node started.
     label: Label,
+    has_identity: bool,
     _lock: Arc<dyn File>,
 }
 
@@ -108,32 +118,29 @@ impl DataDirectories {
         config: &NodeConfig,
     ) -> Result<Self, NodeError> {
         let file_system = environment.file_system();
-        let (mut directories, mut failed_disks, mut identity_paths) =
-            (Vec::new(), Vec::new(), Vec::new());
-        for path in &config.data_directories {
-            let opening = async {
-                let lock = lock_directory(file_system, path).await?;
-                let label = check_label(file_system, path, config).await?;
-                if file_system.list_directory(path).await?.contains(&IDENTITY_FILE.into()) {
-                    identity_paths.push(path);
-                }
-                Ok(LockedDirectory { path: path.clone(), label, _lock: lock })
-            };
-            let has_alternative = failed_disks.len() + 1 < config.data_directories.len();
-            match report_slow_opening(path, opening).await {
-                Ok(directory) => directories.push(directory),
-                Err(NodeError::Disk(error)) if has_alternative && is_disk_failure(&error) => {
-                    failed_disks.push(report_unusable_disk(path, &error));
-                }
-                Err(error) => return Err(error),
-            }
-        }
+        let (directories, unopened) = open_directories(&environment, config).await?;
+        let timeout_error = io::ErrorKind::TimedOut.into();
+        let report_disk = |UnopenedDirectory { path, opening }: &_| {
+            report_unusable_disk(path, opening.as_ref().err().unwrap_or(&timeout_error))
+        };
+        let failed_disks =
+            unopened.iter().filter(|_| !config.roles.storage).map(report_disk).collect();
+        let with_identity = directories.iter().filter(|directory| directory.has_identity);
+        let mut identity_paths = Vec::from_iter(with_identity.map(|directory| &directory.path));
         if identity_paths.len() > 1 {
             identity_paths = vec![find_latest_directory(file_system, &identity_paths).await];
         }
         let main_directory =
             identity_paths.first().copied().unwrap_or(&directories[0].path).clone();
-        Ok(Self { environment, main_directory, directories, failed_disks })
+        let (unopened_directories, late_directories) = (unopened.into(), Mutex::default());
+        Ok(Self {
+            environment,
+            main_directory,
+            directories,
+            unopened_directories,
+            late_directories,
+            failed_disks,
+        })
     }
 
     pub(crate) fn list_paths(&self) -> Arc<[PathBuf]> {
@@ -148,14 +155,23 @@ impl DataDirectories {
 
     /// Records in each label that the directory belongs to this formation, and to no other.
     pub(crate) async fn claim_directories(&self, formation_id: u64) -> Result<(), NodeError> {
-        for LockedDirectory { path, label, .. } in &self.directories {
-            if label.formation_id.is_none() {
-                let label = Label { formation_id: Some(formation_id), ..label.clone() };
-                write_control_file(self.environment.file_system(), &path.join(LABEL_FILE), &label)
-                    .await?;
-            } else if label.formation_id != Some(formation_id) {
-                return Err(NodeError::OtherFormation(path.clone()));
-            }
+        for directory in &self.directories {
+            self.claim_directory(directory, formation_id).await?;
+        }
+        Ok(())
+    }
+
+    async fn claim_directory(
+        &self,
+        LockedDirectory { path, label, .. }: &LockedDirectory,
+        formation_id: u64,
+    ) -> Result<(), NodeError> {
+        if label.formation_id.is_none() {
+            let label = Label { formation_id: Some(formation_id), ..label.clone() };
+            write_control_file(self.environment.file_system(), &path.join(LABEL_FILE), &label)
+                .await?;
+        } else if label.formation_id != Some(formation_id) {
+            return Err(NodeError::OtherFormation(path.clone()));
         }
         Ok(())
     }

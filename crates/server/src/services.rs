@@ -69,9 +69,10 @@ impl Services {
             OptionFuture::from(
                 roles.log.then(|| ReplicaManager::open(&context, config, options, &directory)),
             ),
-            OptionFuture::from(
-                roles.storage.then(|| StorageService::start(&context, options.storage.clone())),
-            ),
+            OptionFuture::from(roles.storage.then(|| {
+                let unopened = directories.take_unopened_directories(&context.cluster_router);
+                StorageService::start(&context, unopened, options.storage.clone())
+            })),
         )
         .await;
         let heartbeat_interval = options.root.heartbeat_interval;

@@ -1,6 +1,7 @@
 //! What the root, log and storage services of a node share.
 
 mod context;
+pub mod departure;
 pub mod disk_faults;
 pub mod feature_level;
 mod forwarded_calls;

@@ -8,6 +8,7 @@ use parking_lot::Mutex;
 use piecelog_proto::reclamation::PieceState;
 use piecelog_proto::repair::MAX_PIECES_PER_READ;
 use piecelog_proto::{NodeId, PieceId, RpcError, StorageGroupId};
+use piecelog_storage::PartId;
 use rustc_hash::FxHashSet;
 use tokio::sync::Notify;
 
@@ -109,8 +110,8 @@ impl Backlog {
 
     async fn retain_missing_pieces(&self, pieces: &mut Vec<PieceId>) {
         for piece in std::mem::take(pieces) {
-            let part = self.node.store.get_piece_info(piece).map(|info| info.shard.into());
-            if part == Some(self.target) {
+            let part = PartId { piece, slot: self.target.get_slot() };
+            if self.node.store.get_part_info(part).is_some() {
                 self.deferred_pieces.lock().remove(&piece);
             } else {
                 pieces.push(piece);
@@ -129,7 +130,6 @@ impl Backlog {
                 remaining_pieces.extend(pieces);
                 continue;
             };
-            assert_eq!(states.len(), pieces.len(), "each piece has a state (I6)");
             for (piece, state) in pieces.iter().zip(states) {
                 if state == PieceState::Dead {
                     self.deferred_pieces.lock().remove(piece);

@@ -4,47 +4,44 @@
 //! the piece in memory, so reads also work while full disks suspend the conversion.
 
 use bytes::Bytes;
+use piecelog_proto::RpcError;
 use piecelog_proto::checksum::{CHUNK_BYTES, compute_checksum, verify_chunks};
 use piecelog_proto::storage::{Fragment, FragmentStatus};
-use piecelog_proto::{PieceId, RpcError, StorageGroupId};
-use piecelog_storage::Piece;
+use piecelog_runtime::DataSource;
+use piecelog_storage::{OpenedFragment, Piece, SlotFragment};
 
 use super::node::StorageNode;
 use super::repair::recover_copy;
 
-/// Returns the storage group of `piece` if the node has a shard of it.
-fn find_shard_group(node: &StorageNode, piece: PieceId) -> Option<StorageGroupId> {
-    let info = node.store.get_piece_info(piece)?;
-    info.shard.map(|_| info.storage_group)
-}
-
-/// Reads `fragments`, and decodes those of a copy (slot `None`) of which the node has a shard.
-pub async fn read_or_decode_fragments(
+/// Replaces each of `results` that has not found the copy of a piece of which the node has a shard.
+pub async fn decode_missing_copies(
     node: &StorageNode,
-    fragments: &[(Fragment, Option<u8>)],
-) -> Result<(Vec<FragmentStatus>, Vec<Bytes>), RpcError> {
-    let (mut statuses, mut buffers) = (Vec::new(), Vec::new());
-    for fragments in
-        fragments.chunk_by(|left, right| (left.0.piece, left.1) == (right.0.piece, right.1))
-    {
-        if let (Fragment { piece, .. }, None) = fragments[0]
-            && let Some(storage_group) = find_shard_group(node, piece)
-            && let Some(copy) = recover_copy(node, storage_group, piece).await
-        {
-            for &(fragment, _) in fragments {
-                let data = extract_fragment(&copy, fragment);
-                statuses.push(data.as_ref().map_or(FragmentStatus::NotFound, |data| {
-                    FragmentStatus::Found { checksum: compute_checksum(data) }
-                }));
-                buffers.extend(data);
+    fragments: &[SlotFragment],
+    results: &mut [OpenedFragment],
+) -> Result<(), RpcError> {
+    let mut decoded_piece = None;
+    for (&(fragment, slot), result) in fragments.iter().zip(results) {
+        let is_missing_copy = slot.is_none() && result.0 == FragmentStatus::NotFound;
+        let Some(part) = is_missing_copy.then(|| node.find_part(fragment.piece)).flatten() else {
+            continue;
+        };
+        if part.shard.is_some() && decoded_piece.as_ref().is_none_or(|(id, _)| *id != part.id) {
+            decoded_piece = Some((part.id, recover_copy(node, part.storage_group, part.id).await));
+        }
+        match &decoded_piece {
+            Some((id, Some(copy))) if *id == part.id => {
+                if let Some(data) = extract_fragment(copy, fragment) {
+                    let status = FragmentStatus::Found { checksum: compute_checksum(&data) };
+                    *result = (status, vec![DataSource::Memory(data)]);
+                }
             }
-        } else {
-            let response = node.store.read_fragments(fragments).await?;
-            statuses.extend(response.0);
-            buffers.extend(response.1);
+            // A copy may have replaced the shard since the first read.
+            _ => {
+                *result = node.store.open_fragments(&[(fragment, None)], u32::MAX).await?.remove(0)
+            }
         }
     }
-    Ok((statuses, buffers))
+    Ok(())
 }
 
 /// Returns `None` unless the chunks of `fragment` are stored and match their checksums (I4).

@@ -5,8 +5,9 @@
 use piecelog_proto::plan::PieceLocation;
 use piecelog_proto::reclamation::PieceState;
 use piecelog_proto::{Epoch, GroupId};
+use piecelog_service::departure::fetch_live_pieces;
 
-use super::live_pieces::fetch_live_pieces;
+use super::absent_disks::has_caught_up;
 use super::node::StorageNode;
 use super::reclamation::query_piece_states;
 
@@ -26,15 +27,6 @@ pub async fn release_damaged_files(node: &StorageNode, first_epoch: Epoch) {
     node.store.clear_lost_pieces();
 }
 
-/// Returns whether every epoch that the node took part in before its restart has been superseded
-/// by a complete change.
-fn has_caught_up(node: &StorageNode, first_epoch: Epoch) -> bool {
-    let map = node.cluster_router.get_map();
-    (map.storage_groups.values())
-        .flat_map(|group| group.previous.iter().chain([&group.current]))
-        .all(|membership| membership.epoch >= first_epoch || !membership.members.contains(&node.id))
-}
-
 async fn wait_for_live_pieces(node: &StorageNode, group: GroupId) {
     let mut next_cursor = Some(Default::default());
     while let Some(cursor) = next_cursor {
@@ -52,7 +44,7 @@ async fn wait_until_stored_or_dead(node: &StorageNode, pieces: &[PieceLocation])
         let is_missing = |piece: &&PieceLocation| {
             let group = map.storage_groups.get(&map.locate_piece(piece.storage_group, piece.id));
             group.is_some_and(|group| group.current.members.contains(&node.id))
-                && node.store.get_piece_info(piece.id).is_none()
+                && node.store.list_parts(piece.id).is_empty()
         };
         let missing_pieces = Vec::from_iter(pieces.iter().filter(is_missing).map(|piece| piece.id));
         let are_all_dead = |states: Vec<_>| states.iter().all(|&state| state == PieceState::Dead);

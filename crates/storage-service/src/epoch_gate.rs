@@ -1,13 +1,12 @@
-//! Decides under which epochs the node accepts pieces, and when it may drop a group (I8, I9).
+//! Decides under which epochs the node accepts pieces, and when it may drop parts (I8, I9).
 //!
 //! An epoch is sealed as soon as the node's cluster map has a later one, because the map never goes
 //! back while the process runs. A restart seals every epoch that began before it. Seals are thus
 //! permanent without being stored, and an old disk cannot undo them.
 
-use std::sync::{Arc, OnceLock};
+use std::sync::OnceLock;
 
 use parking_lot::Mutex;
-use piecelog_controller::storage_placement::is_lost;
 use piecelog_proto::{Epoch, NodeId, RpcError, StorageGroupId, format_error};
 use piecelog_rpc::ClusterRouter;
 use rustc_hash::FxHashMap;
@@ -18,15 +17,8 @@ pub struct EpochGate {
     node_id: NodeId,
     cluster_router: ClusterRouter,
     first_epoch: OnceLock<Epoch>,
-    entered_epochs: Mutex<FxHashMap<StorageGroupId, EnteredEpoch>>,
-}
-
-#[derive(Default)]
-struct EnteredEpoch {
-    /// The highest epoch under which the group has received pieces. It can be ahead of the map.
-    epoch: Epoch,
-    /// The part of the latest put. Each put in progress holds a reference.
-    part: Option<Arc<Part>>,
+    /// The highest epoch under which each group has received pieces. It can be ahead of the map.
+    entered_epochs: Mutex<FxHashMap<StorageGroupId, Epoch>>,
 }
 
 impl EpochGate {
@@ -75,36 +67,20 @@ impl EpochGate {
     pub fn enter_epoch(&self, storage_group: StorageGroupId, epoch: Epoch) {
         let mut entered_epochs = self.entered_epochs.lock();
         let entered = entered_epochs.entry(storage_group).or_default();
-        entered.epoch = epoch.max(entered.epoch);
+        *entered = epoch.max(*entered);
     }
 
-    /// Enters `epoch` for a put of `part`, which must keep the result until it has completed. A
-    /// delayed put for the node's earlier slot can therefore never replace a part of its later one.
+    /// Enters `epoch` for a put of `part`.
     pub fn admit_put(
         &self,
         storage_group: StorageGroupId,
         epoch: Epoch,
         part: Part,
-    ) -> Result<Arc<Part>, RpcError> {
+    ) -> Result<(), RpcError> {
         self.check_epoch(storage_group, epoch)?;
-        let mut entered_epochs = self.entered_epochs.lock();
-        let entered = entered_epochs.entry(storage_group).or_default();
-        let is_new_part = entered.part.as_deref() != Some(&part);
-        if is_new_part {
-            self.check_part(storage_group, epoch, part)?;
-            if epoch < entered.epoch {
-                return Err(RpcError::StaleMap);
-            }
-            let origins = self.cluster_router.get_map().list_origins(storage_group);
-            let mut parts = origins.iter().filter_map(|id| entered_epochs.get(id)?.part.as_ref());
-            if parts.any(|other| **other != part && Arc::strong_count(other) > 1) {
-                return Err(RpcError::Overloaded);
-            }
-        }
-        let entered = entered_epochs.entry(storage_group).or_default();
-        entered.part.take_if(|_| is_new_part);
-        entered.epoch = epoch.max(entered.epoch);
-        Ok(entered.part.get_or_insert_with(|| part.into()).clone())
+        self.check_part(storage_group, epoch, part)?;
+        self.enter_epoch(storage_group, epoch);
+        Ok(())
     }
 
     /// Fails if the map assigns another part to the node in `epoch`.
@@ -120,24 +96,27 @@ impl EpochGate {
         }
     }
 
-    /// Calls `drop_pieces` if a complete change has removed the node from the group, and returns
-    /// whether it has. The node enters no epoch during the call.
-    pub fn drop_if_removed(
+    /// Calls `drop_parts` if `epoch` is current, and complete changes have ended the node's need for
+    /// the parts of `slot` (`None` for copies). Returns whether it has. The node enters no epoch
+    /// during the call.
+    pub fn drop_if_obsolete(
         &self,
         storage_group: StorageGroupId,
-        drop_pieces: impl FnOnce(),
+        epoch: Epoch,
+        slot: Option<u8>,
+        drop_parts: impl FnOnce(),
     ) -> bool {
         let entered_epochs = self.entered_epochs.lock();
-        let entered_epoch = entered_epochs.get(&storage_group).map(|entered| entered.epoch);
         let has_rejoined = self.first_epoch.get().is_some();
         let map = self.cluster_router.get_map();
-        // A lost holder may be this node's earlier identity, whose pieces the group can still use.
-        let is_other_node = |holder| holder != self.node_id && !is_lost(&map, holder);
-        let is_removed = map.storage_groups.get(&storage_group).is_some_and(|group| {
-            group.list_holders().into_iter().all(is_other_node)
-                && entered_epoch <= Some(group.current.epoch)
+        let is_obsolete = map.storage_groups.get(&storage_group).is_some_and(|group| {
+            group.current.epoch == epoch
+                && entered_epochs.get(&storage_group) <= Some(&epoch)
+                && !group.list_assigned_parts(self.node_id).any(|assigned| assigned == slot)
+                // A lost holder may be this node's earlier identity, whose parts the group can use.
+                && !group.list_holders().into_iter().any(|holder| map.is_node_lost(holder))
         });
-        (has_rejoined && is_removed).then(drop_pieces).is_some()
+        (has_rejoined && is_obsolete).then(drop_parts).is_some()
     }
 
     fn create_rejoin_error(&self) -> RpcError {

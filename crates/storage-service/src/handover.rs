@@ -1,7 +1,8 @@
-//! Moves the pieces that a complete change has overlooked from former members to current ones (I8).
+//! Deletes the parts that the node no longer needs, once their new holders have them (I8).
 //!
-//! A node that runs without one of its disks lists none of that disk's pieces. A former member
-//! therefore offers each piece to the members, and deletes it only when a write quorum has it.
+//! A complete change lacks the parts on a disk that was declared lost, and that has returned since.
+//! The node therefore offers each obsolete part to the members that must store it, which copy it if
+//! they lack it.
 
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
@@ -13,19 +14,16 @@ use parking_lot::Mutex;
 use piecelog_proto::cluster::StorageGroup;
 use piecelog_proto::reclamation::PieceState;
 use piecelog_proto::repair::{MAX_PIECES_PER_READ, OfferPieces};
-use piecelog_proto::storage::{FragmentStatus, PartKind};
-use piecelog_proto::{GroupId, NodeId, PieceId, RpcError, StorageGroupId};
+use piecelog_proto::{Epoch, GroupId, NodeId, PieceId, RpcError, StorageGroupId};
+use piecelog_storage::{PartId, Partition};
 use tokio::sync::Notify;
 
 use super::backlog::RETRY_DELAY_PER_PIECE;
 use super::node::{QUERY_TIMEOUT, StorageNode};
 use super::piece_repair::Part;
-use super::probe::probe_parts;
 use super::reclamation::query_piece_states;
 use super::repair::repair_pieces;
 
-/// How a node of format version 1 or 2 refuses `OfferPieces`.
-const UNKNOWN_METHOD_MESSAGE: &str = "the node does not serve method";
 /// The longest time for which pieces that cannot be repaired delay the next offers.
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(5);
 
@@ -61,56 +59,96 @@ struct OfferKey {
     log_group: GroupId,
 }
 
-/// Offers `pieces` to the members of `group`, and returns those that all members but one store.
-/// Skips `failed_members`, and adds the members that do not answer to it.
-pub async fn offer_pieces(
-    node: &StorageNode,
-    origin: StorageGroupId,
-    group: &StorageGroup,
-    pieces: Vec<PieceId>,
-    failed_members: &mut BTreeSet<NodeId>,
-) -> Vec<PieceId> {
-    let (map, members) = (node.cluster_router.get_map(), &group.current.members);
-    let is_reachable = |id: &NodeId| map.is_node_up(*id) && !failed_members.contains(id);
-    let recipients = Vec::from_iter(members.iter().copied().filter(is_reachable));
-    let request = OfferPieces { source: node.id, origin, pieces };
-    let calls = recipients.iter().map(|&member| send_offer(node, group, member, &request));
-    let mut holder_counts = vec![0; request.pieces.len()];
-    for (result, member) in join_all(calls).await.into_iter().zip(recipients) {
-        let stored_flags = match result {
-            Ok(stored_flags) => stored_flags,
-            Err(error) => {
-                tracing::debug!(%origin, %member, %error, "a member did not answer an offer");
-                failed_members.insert(member);
-                continue;
-            }
-        };
-        for (count, is_stored) in holder_counts.iter_mut().zip(stored_flags) {
-            *count += usize::from(is_stored);
-        }
-    }
-    let pieces = request.pieces.into_iter().zip(holder_counts);
-    pieces.filter(|(_, count)| count + 1 >= members.len()).map(|(piece, _)| piece).collect()
+#[derive(Default)]
+pub struct Handover {
+    /// For each partition, the groups and epochs whose obsolete parts have all been dropped.
+    dropped_groups: BTreeMap<Partition, BTreeMap<StorageGroupId, Epoch>>,
+    /// The members that have not answered in the current round.
+    failed_members: BTreeSet<NodeId>,
 }
 
-/// Returns for each piece whether `member` stores its part. A member of an earlier release copies
-/// no offered piece, so those that it lacks stay on the node until its upgrade.
-async fn send_offer(
-    node: &StorageNode,
-    group: &StorageGroup,
-    member: NodeId,
-    request: &OfferPieces,
-) -> Result<Vec<bool>, RpcError> {
-    match node.call_node(member, request, QUERY_TIMEOUT).await {
-        Err(RpcError::Refused(message)) if message.contains(UNKNOWN_METHOD_MESSAGE) => {}
-        result => return Ok(result?.0),
+impl Handover {
+    pub async fn drop_obsolete_parts(&mut self, node: &StorageNode) {
+        self.failed_members.clear();
+        for partition in node.store.list_partitions() {
+            self.drop_partition(node, partition).await;
+        }
     }
-    let kind = match Part::find_expected(group, member) {
-        Some(Part::Shard { slot, .. }) => PartKind::Slot(slot),
-        _ => PartKind::Copy,
-    };
-    let statuses = probe_parts(&node.cluster_router, member, &request.pieces, kind).await?;
-    Ok(statuses.iter().map(|status| matches!(status, FragmentStatus::Found { .. })).collect())
+
+    /// A partition of a split group can be obsolete in only some successors. If those have not changed
+    /// since their parts were dropped, the listing stops at the first page without such a part.
+    async fn drop_partition(&mut self, node: &StorageNode, partition @ (origin, slot): Partition) {
+        let (map, max_count) = (node.cluster_router.get_map(), node.options.page_piece_count);
+        let obsolete_groups: BTreeMap<_, _> = (map.list_successors(origin).into_iter())
+            .filter_map(|id| Some((id, map.storage_groups.get(&id)?)))
+            .filter(|&(id, group)| {
+                node.epoch_gate.drop_if_obsolete(id, group.current.epoch, slot, || ())
+                    && list_recipients(group, slot).iter().all(|&member| map.is_node_up(member))
+            })
+            .map(|(id, group)| (id, group.current.epoch))
+            .collect();
+        let is_repetition =
+            self.dropped_groups.remove(&partition).as_ref() == Some(&obsolete_groups);
+        let (mut start_after, mut has_kept_parts) = (None, false);
+        let mut has_more = !obsolete_groups.is_empty();
+        while has_more {
+            let pieces = node.store.list_partition(partition, start_after, max_count);
+            start_after = pieces.get(max_count - 1).copied();
+            let mut pieces_by_group = BTreeMap::<_, Vec<_>>::new();
+            for piece in pieces {
+                pieces_by_group.entry(map.locate_piece(origin, piece)).or_default().push(piece);
+            }
+            pieces_by_group.retain(|id, _| obsolete_groups.contains_key(id));
+            has_more = start_after.is_some() && !(is_repetition && pieces_by_group.is_empty());
+            for (id, pieces) in pieces_by_group {
+                let (group, piece_count) = (&map.storage_groups[&id], pieces.len());
+                let offer = OfferPieces { source: node.id, origin, pieces };
+                let pieces = self.offer_pieces(node, list_recipients(group, slot), offer).await;
+                has_kept_parts |= pieces.len() < piece_count;
+                let parts = pieces.into_iter().map(|piece| PartId { piece, slot });
+                let drop_parts = || node.store.delete_parts(parts);
+                has_kept_parts |=
+                    !node.epoch_gate.drop_if_obsolete(id, group.current.epoch, slot, drop_parts);
+            }
+            tokio::task::yield_now().await;
+        }
+        if !has_kept_parts && !obsolete_groups.is_empty() {
+            self.dropped_groups.insert(partition, obsolete_groups);
+        }
+    }
+
+    /// Returns the pieces of `offer` that all `recipients` store.
+    async fn offer_pieces(
+        &mut self,
+        node: &StorageNode,
+        recipients: &[NodeId],
+        offer: OfferPieces,
+    ) -> Vec<PieceId> {
+        if recipients.iter().any(|member| self.failed_members.contains(member)) {
+            return Vec::new();
+        }
+        let router = &node.cluster_router;
+        let calls = recipients.iter().map(|&id| router.call_member(id, &offer, QUERY_TIMEOUT));
+        let mut holder_counts = vec![0; offer.pieces.len()];
+        for (result, &member) in join_all(calls).await.into_iter().zip(recipients) {
+            if let Err(error) = &result {
+                tracing::debug!(origin = %offer.origin, %member, %error, "an offer has failed");
+                self.failed_members.insert(member);
+            }
+            for (count, is_stored) in holder_counts.iter_mut().zip(result.unwrap_or_default()) {
+                *count += usize::from(is_stored);
+            }
+        }
+        let pieces = offer.pieces.into_iter().zip(holder_counts);
+        pieces.filter(|(_, count)| *count == recipients.len()).map(|(piece, _)| piece).collect()
+    }
+}
+
+/// Returns the members that must have their part of a piece before its part of `slot` is deleted
+/// elsewhere: the member of that slot in a coded group, and otherwise all.
+fn list_recipients(group: &StorageGroup, slot: Option<u8>) -> &[NodeId] {
+    let (members, slot) = (&group.current.members, slot.filter(|_| group.scheme.is_coded()));
+    slot.and_then(|slot| members.get(slot.into()..=slot.into())).unwrap_or(members)
 }
 
 /// Returns for each piece whether the node is a member and stores its part. Queues the missing ones.
@@ -142,7 +180,7 @@ pub async fn repair_offered_pieces(node: Arc<StorageNode>) {
         for (key, pieces) in offers {
             let pieces = Vec::from_iter(pieces);
             for batch in pieces.chunks(MAX_PIECES_PER_READ) {
-                let result = repair_live_pieces(&node, key, batch).await;
+                let result = repair_batch(&node, key, batch).await;
                 node.offers.remove_pieces(key, if result.is_ok() { batch } else { &pieces });
                 match result {
                     Ok(missing_count) => failure_count += missing_count,
@@ -157,26 +195,25 @@ pub async fn repair_offered_pieces(node: Arc<StorageNode>) {
     }
 }
 
-/// Returns the number of live pieces that are still missing. The source keeps an unsettled piece,
-/// and reclaims a dead one.
-async fn repair_live_pieces(
+/// Returns the number of pieces that are still missing and not dead. The source reclaims a dead one.
+async fn repair_batch(
     node: &StorageNode,
     key: OfferKey,
     pieces: &[PieceId],
 ) -> Result<usize, RpcError> {
     let states = query_piece_states(node, pieces, Vec::new()).await?;
-    let live_pieces = pieces.iter().zip(states).filter(|(_, state)| *state == PieceState::Live);
-    let live_pieces = Vec::from_iter(live_pieces.map(|(&piece, _)| piece));
-    if !live_pieces.is_empty() {
+    let needed_pieces = pieces.iter().zip(states).filter(|(_, state)| *state != PieceState::Dead);
+    let needed_pieces = Vec::from_iter(needed_pieces.map(|(&piece, _)| piece));
+    if !needed_pieces.is_empty() {
         let sources = Vec::from_iter(node.offers.sources.lock()[&key.storage_group].clone());
-        repair_pieces(node, key.origin, node.id, &sources, &live_pieces).await?;
+        repair_pieces(node, key.origin, node.id, &sources, &needed_pieces).await?;
     }
     let map = node.cluster_router.get_map();
     let group = map.storage_groups.get(&key.storage_group).ok_or(RpcError::StaleMap)?;
-    Ok(live_pieces.iter().filter(|&&piece| !has_expected_part(node, group, piece)).count())
+    Ok(needed_pieces.iter().filter(|&&piece| !has_expected_part(node, group, piece)).count())
 }
 
 fn has_expected_part(node: &StorageNode, group: &StorageGroup, piece: PieceId) -> bool {
-    let part = node.store.get_piece_info(piece).map(|info| info.shard.into());
-    part == Part::find_expected(group, node.id)
+    Part::find_expected(group, node.id)
+        .is_some_and(|part| node.store.has_valid_part(PartId { piece, slot: part.get_slot() }))
 }

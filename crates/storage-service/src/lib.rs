@@ -3,7 +3,7 @@
 //! The role has no durable state besides the pieces. After every start, the node rejoins its groups
 //! under new epochs, compares its pieces with its peers', and asks which of them are dead.
 
-mod arrivals;
+mod absent_disks;
 mod backlog;
 mod conversion;
 mod coverage;
@@ -11,19 +11,18 @@ mod damaged_files;
 mod decoding;
 mod disk_health;
 mod epoch_gate;
+mod fetch;
 mod handlers;
 mod handover;
-mod live_pieces;
 mod membership;
 mod node;
 mod options;
 mod piece_repair;
-mod probe;
 mod reclamation;
 mod repair;
 mod repair_handlers;
 mod scrub;
-mod shard_replacement;
+mod stored_piece_log;
 mod synchronizer;
 mod transfer;
 mod usage;
@@ -38,8 +37,8 @@ use piecelog_proto::usage::NodeUsage;
 use piecelog_rpc::Router;
 use piecelog_runtime::Task;
 use piecelog_service::NodeContext;
+pub use piecelog_storage::StoreDirectory;
 
-pub use self::live_pieces::wait_for_readable_pieces;
 use self::node::StorageNode;
 pub use self::options::StorageOptions;
 
@@ -51,8 +50,13 @@ pub struct StorageService {
 
 impl StorageService {
     /// Recovers the piece store. Reads work at once, and uploads once the root group has answered.
-    pub async fn start(context: &NodeContext, options: StorageOptions) -> io::Result<Self> {
-        let node = Arc::new(StorageNode::open(context, options).await?);
+    /// `unopened_directories` are the data directories that `context` lacks, because they fail or hang.
+    pub async fn start(
+        context: &NodeContext,
+        unopened_directories: Vec<StoreDirectory>,
+        options: StorageOptions,
+    ) -> io::Result<Self> {
+        let node = Arc::new(StorageNode::open(context, unopened_directories, options).await?);
         let environment = &context.environment;
         let tasks = [
             environment.spawn(membership::follow_membership(node.clone())),

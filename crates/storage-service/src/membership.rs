@@ -1,16 +1,17 @@
-//! Follows the cluster map: rejoins after a start, runs one synchronizer for each group of which
-//! the node is a member, drops the pieces of the groups that it has left, and reports its usage.
+//! Follows the cluster map: rejoins after a start, and runs one synchronizer for each group of which
+//! the node is a member.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use piecelog_proto::control::ReportUsage;
 use piecelog_proto::repair::{ChangeStorageGroups, StorageCommand};
-use piecelog_proto::{Epoch, GroupId, NodeId, StorageGroupId};
+use piecelog_proto::{Epoch, GroupId};
 use tokio::time::Instant;
 
+use super::absent_disks::forget_superseded_disks;
 use super::damaged_files::release_damaged_files;
-use super::handover::offer_pieces;
+use super::handover::Handover;
 use super::node::{QUERY_TIMEOUT, StorageNode};
 use super::synchronizer::Synchronizer;
 use super::usage::UsageMeter;
@@ -25,7 +26,8 @@ pub async fn follow_membership(node: Arc<StorageNode>) {
     futures::join!(
         run_synchronizers(&node),
         release_obsolete_data(&node),
-        release_damaged_files(&node, first_epoch)
+        release_damaged_files(&node, first_epoch),
+        forget_superseded_disks(&node, first_epoch)
     );
 }
 
@@ -61,63 +63,27 @@ async fn run_synchronizers(node: &Arc<StorageNode>) {
 }
 
 async fn release_obsolete_data(node: &StorageNode) {
-    let (mut dropped_groups, mut meter) = (BTreeMap::new(), UsageMeter::default());
+    let (mut handover, mut meter) = (Handover::default(), UsageMeter::default());
+    let mut disk_count = node.store.count_open_disks();
     loop {
         node.sleep_with_jitter(node.options.comparison_interval).await;
-        node.arrivals.lock().discard_older_than(node.options.recent_piece_retention);
-        let mut failed_members = BTreeSet::new();
-        for origin in node.store.list_storage_groups() {
-            let dropped_groups = dropped_groups.entry(origin).or_default();
-            drop_removed_groups(node, origin, dropped_groups, &mut failed_members).await;
+        node.stored_piece_log.lock().discard_older_than(node.options.recent_piece_retention);
+        // Neither the peers nor the handover have seen the pieces of a disk that has just joined.
+        if std::mem::replace(&mut disk_count, node.store.count_open_disks()) != disk_count {
+            node.stored_piece_log.lock().invalidate_cursors();
+            handover = Handover::default();
         }
+        handover.drop_obsolete_parts(node).await;
         // During a drop, the first pieces of an origin would not be a sample of all.
         report_usage(node, &mut meter);
     }
 }
 
-/// Drops the pieces of `origin` in the successors that the node has left, if their members have them.
-/// If those successors and their epochs equal `dropped_groups`, it stops at the first page that has
-/// no such piece.
-async fn drop_removed_groups(
-    node: &StorageNode,
-    origin: StorageGroupId,
-    dropped_groups: &mut BTreeMap<StorageGroupId, Epoch>,
-    failed_members: &mut BTreeSet<NodeId>,
-) {
-    let map = node.cluster_router.get_map();
-    let removed_groups: BTreeMap<_, _> = (map.list_successors(origin).into_iter())
-        .filter(|&id| node.epoch_gate.drop_if_removed(id, || ()))
-        .filter_map(|id| Some((id, map.storage_groups.get(&id)?.current.epoch)))
-        .collect();
-    let mut page = (!removed_groups.is_empty()).then(|| node.list_page(origin, None));
-    let mut has_kept_pieces = false;
-    while let Some((pieces, last_piece)) = page {
-        let mut pieces_by_group = BTreeMap::<_, Vec<_>>::new();
-        for piece in pieces {
-            pieces_by_group.entry(map.locate_piece(origin, piece)).or_default().push(piece);
-        }
-        let mut may_have_more = removed_groups != *dropped_groups;
-        pieces_by_group.retain(|id, _| removed_groups.contains_key(id));
-        for (id, pieces) in pieces_by_group {
-            let (group, piece_count) = (&map.storage_groups[&id], pieces.len());
-            let pieces = offer_pieces(node, origin, group, pieces, failed_members).await;
-            has_kept_pieces |= pieces.len() < piece_count;
-            may_have_more |=
-                node.epoch_gate.drop_if_removed(id, || node.store.delete_pieces(pieces));
-        }
-        tokio::task::yield_now().await;
-        page = last_piece.filter(|_| may_have_more).map(|id| node.list_page(origin, Some(id)));
-    }
-    *dropped_groups = if has_kept_pieces { BTreeMap::new() } else { removed_groups };
-}
-
 /// A failed report is not repeated, because the next one supersedes it.
 fn report_usage(node: &StorageNode, meter: &mut UsageMeter) {
     let router = node.cluster_router.clone();
-    if router.get_map().has_format_version(2) {
-        let request = ReportUsage { node: node.id, usage: meter.measure_usage(node) };
-        let deadline = Instant::now() + node.options.comparison_interval;
-        let report = async move { router.call_group(GroupId::ROOT, &request, deadline).await.ok() };
-        node.environment.spawn(report).detach();
-    }
+    let request = ReportUsage { node: node.id, usage: meter.measure_usage(node) };
+    let deadline = Instant::now() + node.options.comparison_interval;
+    let report = async move { router.call_group(GroupId::ROOT, &request, deadline).await.ok() };
+    node.environment.spawn(report).detach();
 }

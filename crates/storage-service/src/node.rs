@@ -6,22 +6,22 @@ use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use bytes::Bytes;
 use parking_lot::Mutex;
-use piecelog_proto::{Epoch, GroupId, NodeId, PieceId, Request, RpcError, StorageGroupId};
-use piecelog_rpc::{ClusterRouter, Payload};
+use piecelog_proto::repair::ListingScope;
+use piecelog_proto::{Epoch, GroupId, NodeId, PieceId, RpcError, StorageGroupId};
+use piecelog_rpc::ClusterRouter;
 use piecelog_runtime::{Environment, Throttle};
 use piecelog_service::NodeContext;
-use piecelog_storage::{Piece, PieceStore, PutCause};
+use piecelog_storage::{Piece, PieceInfo, PieceStore, PutCause, StoreDirectory};
 use rand::seq::IteratorRandom;
 use tokio::sync::Semaphore;
-use tokio::time::Instant;
 
 use super::StorageOptions;
-use super::arrivals::Arrivals;
 use super::disk_health::PutOutcomes;
 use super::epoch_gate::EpochGate;
 use super::handover::Offers;
+use super::piece_repair::Part;
+use super::stored_piece_log::StoredPieceLog;
 use super::synchronizer::Synchronizer;
 
 const DIRECTORY_NAME: &str = "pieces";
@@ -37,7 +37,7 @@ pub struct StorageNode {
     pub options: StorageOptions,
     pub store: PieceStore,
     pub epoch_gate: Arc<EpochGate>,
-    pub arrivals: Arc<Mutex<Arrivals>>,
+    pub stored_piece_log: Arc<Mutex<StoredPieceLog>>,
     pub synchronizers: Mutex<BTreeMap<StorageGroupId, Weak<Synchronizer>>>,
     pub offers: Offers,
     /// One permit per byte that is being read.
@@ -48,17 +48,22 @@ pub struct StorageNode {
 }
 
 impl StorageNode {
-    pub async fn open(context: &NodeContext, options: StorageOptions) -> io::Result<Self> {
-        let directories: Vec<_> =
-            context.data_directories.iter().map(|path| path.join(DIRECTORY_NAME)).collect();
+    pub async fn open(
+        context: &NodeContext,
+        unopened_directories: Vec<StoreDirectory>,
+        options: StorageOptions,
+    ) -> io::Result<Self> {
+        let directories = context.data_directories.iter().map(StoreDirectory::from);
+        let mut directories = Vec::from_iter(directories.chain(unopened_directories));
+        directories.iter_mut().for_each(|directory| directory.path.push(DIRECTORY_NAME));
         let environment = context.environment.clone();
         Ok(Self {
             id: context.node_id,
-            store: PieceStore::open(&environment, &directories, options.store.clone()).await?,
+            store: PieceStore::open(&environment, directories, options.store.clone()).await?,
             environment,
             cluster_router: context.cluster_router.clone(),
             epoch_gate: Arc::new(EpochGate::new(context.node_id, context.cluster_router.clone())),
-            arrivals: Arc::default(),
+            stored_piece_log: Arc::default(),
             synchronizers: Mutex::default(),
             offers: Offers::default(),
             read_permits: Semaphore::new(options.max_concurrent_read_bytes as usize),
@@ -70,7 +75,7 @@ impl StorageNode {
     }
 
     /// Stores `piece` under `epoch` of `storage_group`, which is its origin or a successor of that,
-    /// and records its arrival. The epoch is checked again once the piece is listed, so success
+    /// and logs it. The epoch is checked again once the piece is listed, so success
     /// proves that every listing after the seal includes the piece (I8).
     pub fn store_piece(
         &self,
@@ -80,17 +85,16 @@ impl StorageNode {
         cause: PutCause,
         completion: impl FnOnce(Result<(), RpcError>) + Send + 'static,
     ) {
-        let (arrivals, origin, id) = (self.arrivals.clone(), piece.storage_group, piece.id);
+        let (stored_piece_log, origin, id) =
+            (self.stored_piece_log.clone(), piece.storage_group, piece.id);
         let (put_outcomes, epoch_gate) = (self.put_outcomes.clone(), self.epoch_gate.clone());
-        let admission = match epoch_gate.admit_put(storage_group, epoch, piece.shard.into()) {
-            Ok(admission) => admission,
-            Err(error) => return completion(Err(error)),
-        };
+        if let Err(error) = epoch_gate.admit_put(storage_group, epoch, piece.shard.into()) {
+            return completion(Err(error));
+        }
         self.store.submit_put(piece, cause, move |result| {
-            drop(admission);
             put_outcomes.record_result(&result);
             completion(result.and_then(|()| {
-                arrivals.lock().record_piece(origin, id);
+                stored_piece_log.lock().record_piece(origin, id);
                 epoch_gate.check_epoch(storage_group, epoch)
             }));
         });
@@ -108,14 +112,21 @@ impl StorageNode {
         (pieces.iter().map(|info| info.id).collect(), pieces.get(max_count - 1).map(|info| info.id))
     }
 
-    /// Makes one attempt of a call.
-    pub async fn call_node<R: Request>(
-        &self,
-        recipient: NodeId,
-        request: &R,
-        timeout: Duration,
-    ) -> Result<(R::Response, Bytes), RpcError> {
-        call_node(&self.cluster_router, recipient, request, timeout).await
+    /// Returns what a listing that begins after this call proves, if the node has sealed all epochs
+    /// before `epoch`.
+    pub fn get_listing_scope(&self, epoch: Epoch) -> Option<ListingScope> {
+        let first_epoch = self.epoch_gate.confirm_seal(epoch)?;
+        let has_absent_disk = !self.store.list_absent_disks().is_empty();
+        Some(ListingScope { first_epoch, has_absent_disk })
+    }
+
+    /// Returns the part of `piece` that the map assigns to the node, or else any that it stores.
+    pub fn find_part(&self, piece: PieceId) -> Option<PieceInfo> {
+        let (parts, map) = (self.store.list_parts(piece), self.cluster_router.get_map());
+        let group = map.storage_groups.get(&map.locate_piece(parts.first()?.storage_group, piece));
+        let expected = group.and_then(|group| Part::find_expected(group, self.id));
+        let part = parts.iter().find(|part| Some(part.shard.into()) == expected);
+        Some(*part.unwrap_or(&parts[0]))
     }
 
     /// Chooses at random, so that a replica that lags or is cut off delays only some queries.
@@ -130,20 +141,4 @@ impl StorageNode {
     pub async fn sleep_with_jitter(&self, duration: Duration) {
         tokio::time::sleep(self.environment.add_jitter(duration)).await;
     }
-}
-
-pub async fn call_node<R: Request>(
-    router: &ClusterRouter,
-    recipient: NodeId,
-    request: &R,
-    timeout: Duration,
-) -> Result<(R::Response, Bytes), RpcError> {
-    let endpoint = router.get_endpoint(recipient).ok_or(RpcError::StaleMap)?;
-    let deadline = Instant::now() + timeout;
-    let call = router.pool().call_with_payload(&endpoint, request, Payload::default(), deadline);
-    let result = call.await;
-    if let Err(RpcError::StaleMap) = result {
-        router.request_map_refresh(Some(&endpoint));
-    }
-    result
 }

@@ -29,6 +29,13 @@ impl Part {
         let (slot, data_count) = (group.find_slot(node)? as u8, group.scheme.data_count);
         Some(if group.scheme.is_coded() { Self::Shard { slot, data_count } } else { Self::Copy })
     }
+
+    pub fn get_slot(self) -> Option<u8> {
+        match self {
+            Self::Copy => None,
+            Self::Shard { slot, .. } => Some(slot),
+        }
+    }
 }
 
 impl From<Option<Shard>> for Part {
@@ -38,13 +45,13 @@ impl From<Option<Shard>> for Part {
 }
 
 /// What one holder has said about the piece.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Answer {
     /// `Pending` if the holder did not answer, or had not sealed the earlier epochs.
     pub listing: Listing,
-    /// The valid part that it returned, which need not be that of its slot.
-    pub part: Option<Part>,
-    /// Whether the holder failed to read its part. The error may be transient.
+    /// The valid parts that the holder returned, which may be those of its earlier slots.
+    pub parts: Vec<Part>,
+    /// Whether the holder failed to read a part. The error may be transient.
     pub is_corrupt: bool,
 }
 
@@ -96,7 +103,8 @@ impl<'a> PieceRepair<'a> {
 
     pub fn plan_step(&self) -> Step {
         let mut answers = self.answers.iter();
-        if let Some((&holder, _)) = answers.find(|(_, answer)| answer.part == Some(self.target)) {
+        if let Some((&holder, _)) = answers.find(|(_, answer)| answer.parts.contains(&self.target))
+        {
             return Step::Copy(holder);
         }
         let missing_count = self.count_missing_shards();
@@ -107,8 +115,9 @@ impl<'a> PieceRepair<'a> {
         let is_preferred = |node: &NodeId| !self.postponed_holders.contains(node);
         let has_preferred = unasked.clone().any(|node| is_preferred(&node));
         let unasked = unasked.filter(|node| is_preferred(node) || !has_preferred);
-        let has_target =
-            |&node: &NodeId| Part::find_expected(self.group, node) == Some(self.target);
+        let has_target = |&node: &NodeId| {
+            self.group.list_assigned_parts(node).any(|slot| slot == self.target.get_slot())
+        };
         let sources = match unasked.clone().find(has_target) {
             Some(holder) => vec![holder],
             None => unasked.take(missing_count.max(1)).collect(),
@@ -125,16 +134,20 @@ impl<'a> PieceRepair<'a> {
     /// Returns whether the holders that did not answer could supply a copy or the missing shards.
     pub fn may_be_recoverable(&self) -> bool {
         let silent_count =
-            self.answers.values().filter(|&&answer| answer == Answer::default()).count();
+            self.answers.values().filter(|&answer| *answer == Answer::default()).count();
         silent_count >= self.count_missing_shards().max(1)
     }
 
     /// After a failure to decode, no shard counts as intact, because the wrong one is unknown.
     fn is_absence_proven(&self) -> bool {
         is_covered(self.group.list_memberships(), |node| {
-            let Answer { listing, part, is_corrupt } = self.answers[&node];
-            let is_damaged = is_corrupt || (part.is_some() && self.inconsistent_count > 0);
-            if is_damaged && listing != Listing::Pending { Listing::Damaged } else { listing }
+            let Answer { listing, ref parts, is_corrupt } = self.answers[&node];
+            let is_damaged = is_corrupt || (!parts.is_empty() && self.inconsistent_count > 0);
+            match listing {
+                Listing::Intact { .. } if is_damaged => Listing::Damaged,
+                Listing::Partial { .. } if is_damaged => Listing::Pending,
+                _ => listing,
+            }
         })
     }
 
@@ -145,13 +158,14 @@ impl<'a> PieceRepair<'a> {
         corrupt_count >= self.count_missing_shards().max(1)
             && self.answers.iter().any(|(holder, answer)| {
                 !self.group.current.members.contains(holder)
-                    && (answer.is_corrupt || (answer.part.is_some() && self.target == Part::Copy))
+                    && (answer.is_corrupt
+                        || (!answer.parts.is_empty() && self.target == Part::Copy))
             })
     }
 
     /// Returns the slot and the data count of each returned shard.
     fn list_shards(&self) -> impl Iterator<Item = (u8, u8)> {
-        self.answers.values().filter_map(|answer| match answer.part? {
+        self.answers.values().flat_map(|answer| &answer.parts).filter_map(|part| match *part {
             Part::Copy => None,
             Part::Shard { slot, data_count } => Some((slot, data_count)),
         })
@@ -186,8 +200,8 @@ mod tests {
     }
 
     fn record_shard(repair: &mut PieceRepair<'_>, number: u64, slot: u8) -> Step {
-        let part = Some(Part::Shard { slot, data_count: 4 });
-        repair.record_answer(NodeId(number), Answer { listing: INTACT, part, is_corrupt: false });
+        let parts = vec![Part::Shard { slot, data_count: 4 }];
+        repair.record_answer(NodeId(number), Answer { listing: INTACT, parts, is_corrupt: false });
         repair.plan_step()
     }
 
@@ -226,6 +240,7 @@ mod tests {
         for (listing, expected) in [
             (INTACT, Step::Skip),
             (restarted, Step::Defer),
+            (Listing::Partial { first_epoch: Epoch(2) }, Step::Defer),
             (Listing::Damaged, Step::Defer),
             (Listing::Pending, Step::Defer),
         ] {
@@ -252,8 +267,10 @@ mod tests {
     fn an_unreadable_shard_of_a_former_member_is_awaited_if_it_would_save_the_piece() {
         run_repair(|repair| {
             record_three_shards(repair);
-            repair
-                .record_answer(NodeId(0), Answer { listing: INTACT, part: None, is_corrupt: true });
+            repair.record_answer(
+                NodeId(0),
+                Answer { listing: INTACT, parts: vec![], is_corrupt: true },
+            );
             record_absence(repair, 4, INTACT);
             assert_eq!(record_absence(repair, 5, Listing::Damaged), Step::Defer);
             assert_eq!(record_absence(repair, 3, INTACT), Step::Skip);
@@ -268,7 +285,8 @@ mod tests {
         begin_epoch(&mut group, Epoch(2), [0, 1, 2].map(NodeId).into());
         let holders = group.list_holders();
         let repair = &mut PieceRepair::new(&group, Part::Copy, &holders);
-        repair.record_answer(NodeId(0), Answer { listing: INTACT, part: None, is_corrupt: true });
+        repair
+            .record_answer(NodeId(0), Answer { listing: INTACT, parts: vec![], is_corrupt: true });
         (1..=3).for_each(|slot| drop(record_shard(repair, slot.into(), slot)));
         record_absence(repair, 4, INTACT);
         assert_eq!(record_absence(repair, 5, Listing::Damaged), Step::Defer);

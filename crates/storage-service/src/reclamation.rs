@@ -1,8 +1,8 @@
 //! Deletes a piece when, and only when, its log group says that it is dead (I6).
 //!
 //! The node asks about each new piece until it is settled. From then on, the death queue of its
-//! storage group reports its death. The node asks about all of its pieces after a start, after a
-//! gap in a death queue, and rarely as a backstop.
+//! storage group reports its death. The node asks about all of its pieces after a start, when a
+//! disk has joined the store, after a gap in a death queue, and rarely as a backstop.
 
 mod chunks;
 
@@ -53,7 +53,11 @@ pub async fn query_piece_states(
     let group = pieces[0].group;
     let pieces = pieces.iter().map(|piece| (piece.lease, piece.sequence)).collect();
     let request = GetPieceStates { group, pieces, min_cursors };
-    Ok(node.call_node(node.choose_log_replica(group)?, &request, QUERY_TIMEOUT).await?.0)
+    let replica = node.choose_log_replica(group)?;
+    let states = node.cluster_router.call_member(replica, &request, QUERY_TIMEOUT).await?;
+    let (state_count, piece_count) = (states.len(), request.pieces.len());
+    assert_eq!(state_count, piece_count, "each piece has a state of its own (I6)");
+    Ok(states)
 }
 
 /// Returns the pause before the next round, given that the last one brought `piece_count` pieces.
@@ -93,8 +97,12 @@ impl Reclaimer {
         let node = self.node.clone();
         let mut next_scan_time = Instant::now();
         let max_interval = node.options.reclamation_interval;
-        let mut interval = max_interval;
+        let (mut interval, mut disk_count) = (max_interval, 0);
         loop {
+            let old_disk_count = std::mem::replace(&mut disk_count, node.store.count_open_disks());
+            if disk_count != old_disk_count {
+                next_scan_time = Instant::now();
+            }
             if Instant::now() >= next_scan_time {
                 node.store.list_storage_groups().into_iter().for_each(|id| self.begin_scan(id));
                 next_scan_time +=
@@ -106,7 +114,7 @@ impl Reclaimer {
             if let Err(error) = self.run_round().await {
                 tracing::debug!(log_group = %self.log_group, %error, "reclamation failed");
             }
-            let new_pieces = node.arrivals.lock().take_unchecked(self.log_group);
+            let new_pieces = node.stored_piece_log.lock().take_unchecked(self.log_group);
             let piece_count = new_pieces.len() + std::mem::take(&mut self.death_count);
             // Their writers settle most new pieces within this delay.
             self.schedule_pieces(new_pieces, max_interval);
@@ -138,7 +146,7 @@ impl Reclaimer {
         }
         let replica = self.node.choose_log_replica(self.log_group)?;
         let request = ListDeadPieces { group: self.log_group, cursors };
-        let (pages, _) = self.node.call_node(replica, &request, QUERY_TIMEOUT).await?;
+        let pages = self.node.cluster_router.call_member(replica, &request, QUERY_TIMEOUT).await?;
         let has_more = pages.iter().any(|page| page.pieces.len() >= MAX_PIECES_PER_QUERY);
         for ((storage_group, _), page) in request.cursors.into_iter().zip(pages) {
             self.death_count += page.pieces.len();

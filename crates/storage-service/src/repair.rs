@@ -4,7 +4,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::Ordering::Relaxed;
 
 use futures::future::join_all;
-use piecelog_controller::storage_placement::is_lost;
 use piecelog_proto::checksum::CHUNK_BYTES;
 use piecelog_proto::cluster::{ClusterMap, StorageGroup};
 use piecelog_proto::repair::{FetchStoredParts, RestoreChunks};
@@ -18,11 +17,10 @@ use super::coverage::Listing;
 use super::decoding::decode_part;
 use super::node::{StorageNode, TRANSFER_TIMEOUT};
 use super::piece_repair::{Answer, Part, PieceRepair, Step};
-use super::shard_replacement::{Decision, decide_puts, get_stored_slot};
 use super::transfer::fetch_from_holder;
 
 /// What the random read and the index updates of one piece count toward the repair rate.
-const PIECE_COST_BYTES: usize = 8 << 10;
+pub const PIECE_COST_BYTES: usize = 8 << 10;
 
 /// Why a piece waits for a holder that did not answer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -64,9 +62,6 @@ pub async fn repair_pieces(
     while !batch.pending.is_empty() {
         let start_time = Instant::now();
         let byte_count = batch.run_round(node).await;
-        if let Part::Shard { slot, .. } = target {
-            batch.retain_safe_shards(node, &holders, slot).await;
-        }
         let results = Vec::from_iter(batch.recovered.drain(..).map(|piece| {
             assert_eq!(Part::from(piece.shard), target, "a node stores only its own slot (I8)");
             submit_part(node, piece, storage_group, group.current.epoch)
@@ -128,7 +123,8 @@ pub async fn restore_chunks(
     node: &StorageNode,
     RestoreChunks { piece: id, live_chunks }: RestoreChunks,
 ) -> Result<(), RpcError> {
-    let Ok(old_part) = node.store.read_piece(id).await else { return Ok(()) };
+    let Some(info) = node.find_part(id) else { return Ok(()) };
+    let Ok(old_part) = node.store.read_piece(info.get_part_id()).await else { return Ok(()) };
     if !old_part.released.overlaps_piece_chunks(old_part.shard, &live_chunks) {
         return Ok(());
     }
@@ -177,13 +173,12 @@ struct Batch<'a> {
     /// A part that has released one of these chunks counts as corrupt.
     live_chunks: ChunkRanges,
     recovered: Vec<Piece>,
-    decoded_pieces: BTreeSet<PieceId>,
     deferred: Vec<(PieceId, Deferral)>,
 }
 
 struct PendingPiece<'a> {
     repair: PieceRepair<'a>,
-    parts: BTreeMap<NodeId, Piece>,
+    parts: Vec<(NodeId, Piece)>,
 }
 
 impl<'a> Batch<'a> {
@@ -197,9 +192,9 @@ impl<'a> Batch<'a> {
     ) -> Self {
         let pending = pieces.iter().map(|&id| {
             let repair = PieceRepair::new(group, target, holders);
-            (id, PendingPiece { repair, parts: BTreeMap::new() })
+            (id, PendingPiece { repair, parts: Vec::new() })
         });
-        let (failed_holders, live_chunks, recovered, decoded_pieces, deferred) = Default::default();
+        let (failed_holders, live_chunks, recovered, deferred) = Default::default();
         Self {
             map,
             origin,
@@ -208,7 +203,6 @@ impl<'a> Batch<'a> {
             failed_holders,
             live_chunks,
             recovered,
-            decoded_pieces,
             deferred,
         }
     }
@@ -236,19 +230,19 @@ impl<'a> Batch<'a> {
                 Ok(transfer) => {
                     byte_count += transfer.byte_count;
                     // The read may have timed out, which would delay each further round too.
-                    if transfer.results.iter().any(is_unreadable) {
+                    if transfer.results.iter().flatten().any(Result::is_err) {
                         self.pending
                             .values_mut()
                             .for_each(|piece| piece.repair.postpone_holder(holder));
                     }
-                    for (id, result) in pieces.iter().zip(transfer.results) {
+                    for (id, results) in pieces.iter().zip(transfer.results) {
                         let pending = self.pending.get_mut(id).expect("the piece was requested");
-                        let result = result.and_then(|part| {
-                            let is_incomplete =
-                                part.released.overlaps_piece_chunks(part.shard, &self.live_chunks);
-                            if is_incomplete { Err(PieceError::Corrupt) } else { Ok(part) }
-                        });
-                        pending.record_result(holder, transfer.listing, result);
+                        pending.record_results(
+                            holder,
+                            transfer.listing,
+                            results,
+                            &self.live_chunks,
+                        );
                     }
                 }
                 Err(error) => {
@@ -259,30 +253,6 @@ impl<'a> Batch<'a> {
         }
         self.finish_pieces();
         byte_count
-    }
-
-    /// Removes the recovered shards of `slot` whose puts could destroy a shard that their piece needs.
-    async fn retain_safe_shards(&mut self, node: &StorageNode, holders: &[NodeId], slot: u8) {
-        let needs_check = |id: &PieceId| match get_stored_slot(node, *id) {
-            Some(stored_slot) => stored_slot != slot,
-            None => !self.decoded_pieces.contains(id),
-        };
-        let ids = Vec::from_iter(self.recovered.iter().map(|piece| piece.id).filter(needs_check));
-        if ids.is_empty() {
-            return;
-        }
-        let is_peer = |&holder: &NodeId| holder != node.id && !is_lost(self.map, holder);
-        let peers = Vec::from_iter(holders.iter().copied().filter(is_peer));
-        let is_reachable = |peer| self.map.is_node_up(peer) && !self.failed_holders.contains(&peer);
-        let decisions = decide_puts(node, self.group, &peers, is_reachable, &ids).await;
-        for (id, decision) in ids.into_iter().zip(decisions) {
-            if decision != Decision::Store {
-                self.recovered.retain(|piece| piece.id != id);
-            }
-            if decision == Decision::Defer {
-                self.deferred.push((id, Deferral::Required));
-            }
-        }
     }
 
     fn plan_requests(&mut self, own_id: NodeId) -> BTreeMap<NodeId, Vec<PieceId>> {
@@ -297,7 +267,7 @@ impl<'a> Batch<'a> {
                     holders.iter().for_each(|&holder| requests.entry(holder).or_default().push(id));
                     break;
                 };
-                let is_lost = is_lost(self.map, holder);
+                let is_lost = self.map.is_node_lost(holder);
                 let listing = if is_lost { Listing::Damaged } else { Listing::Pending };
                 repair.record_answer(holder, Answer { listing, ..Answer::default() });
             }
@@ -309,19 +279,25 @@ impl<'a> Batch<'a> {
         self.pending.retain(|&id, PendingPiece { repair, parts }| {
             match repair.plan_step() {
                 Step::Ask(_) => return true,
-                Step::Copy(holder) => self.recovered.extend(parts.remove(&holder)),
-                Step::Decode => match decode_part(&Vec::from_iter(parts.values()), repair.target) {
-                    Ok(piece) => {
-                        self.recovered.push(piece);
-                        self.decoded_pieces.insert(id);
-                    }
+                Step::Copy(_) => {
+                    let mut parts = parts.drain(..).map(|(_, part)| part);
+                    self.recovered.extend(parts.find(|part| repair.target == part.shard.into()));
+                }
+                Step::Decode => match decode_part(
+                    &Vec::from_iter(parts.iter().map(|(_, part)| part)),
+                    repair.target,
+                ) {
+                    Ok(piece) => self.recovered.push(piece),
                     Err(error) => {
-                        tracing::warn!(piece = %id, holders = ?parts.keys(), %error, "cannot decode");
+                        let holders = Vec::from_iter(parts.iter().map(|(holder, _)| holder));
+                        tracing::warn!(piece = %id, ?holders, %error, "cannot decode");
                         repair.record_decode_failure();
                         return true;
                     }
                 },
-                Step::Skip if repair.may_be_recoverable() => self.deferred.push((id, Deferral::Optional)),
+                Step::Skip if repair.may_be_recoverable() => {
+                    self.deferred.push((id, Deferral::Optional))
+                }
                 Step::Skip => {}
                 Step::Defer => self.deferred.push((id, Deferral::Required)),
             }
@@ -330,20 +306,25 @@ impl<'a> Batch<'a> {
     }
 }
 
-fn is_unreadable(result: &Result<Piece, PieceError>) -> bool {
-    matches!(result, Err(PieceError::Corrupt | PieceError::TimedOut))
-}
-
 impl PendingPiece<'_> {
-    fn record_result(
+    /// A part that has released one of `live_chunks` counts as corrupt.
+    fn record_results(
         &mut self,
         holder: NodeId,
         listing: Listing,
-        result: Result<Piece, PieceError>,
+        results: Vec<Result<Piece, PieceError>>,
+        live_chunks: &ChunkRanges,
     ) {
-        let is_corrupt = is_unreadable(&result);
-        let part = result.as_ref().ok().map(|piece| piece.shard.into());
-        self.repair.record_answer(holder, Answer { listing, part, is_corrupt });
-        self.parts.extend(result.map(|piece| (holder, piece)));
+        let mut answer = Answer { listing, ..Answer::default() };
+        for result in results {
+            match result {
+                Ok(part) if !part.released.overlaps_piece_chunks(part.shard, live_chunks) => {
+                    answer.parts.push(part.shard.into());
+                    self.parts.push((holder, part));
+                }
+                _ => answer.is_corrupt = true,
+            }
+        }
+        self.repair.record_answer(holder, answer);
     }
 }

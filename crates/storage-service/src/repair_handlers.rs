@@ -8,20 +8,22 @@ use piecelog_proto::cluster::Endpoint;
 use piecelog_proto::repair::{
     GetShardBytes, ListPieces, ListRecentPieces, OfferPieces, PiecePage, RecentPieces,
 };
-use piecelog_proto::storage::{GetStorageStatus, StorageStatus};
+use piecelog_proto::storage::{DeclareDisksLost, GetStorageStatus, StorageStatus};
 use piecelog_rpc::Router;
 
+use super::absent_disks::declare_disks_lost;
 use super::handlers::add_payload_handler;
 use super::handover::receive_offer;
 use super::node::StorageNode;
 use super::repair::restore_chunks;
-use super::transfer::{serve_copies, serve_stored_parts};
-use super::verification::{verify_parts, verify_pieces};
+use super::transfer::serve_stored_parts;
+use super::verification::verify_parts;
 
 pub fn register_handlers(node: &Arc<StorageNode>, router: &mut Router) {
-    add_payload_handler(router, node, serve_copies);
     add_payload_handler(router, node, serve_stored_parts);
-    router.add_async_handler(node, verify_pieces);
+    router.add_async_handler(node, async |node, DeclareDisksLost| {
+        Ok(declare_disks_lost(&node).await)
+    });
     router.add_async_handler(node, verify_parts);
     router.add_async_handler(node, async |node, request| {
         // The next verification shows the result. An error would make the node count as unreachable.
@@ -54,14 +56,13 @@ async fn list_pieces(
     sender: Option<Endpoint>,
 ) -> Result<PiecePage, RpcError> {
     // The map version in which `epoch` began seals the earlier epochs.
-    let map = node.cluster_router.refresh_map(epoch.0.saturating_sub(1), sender.as_ref()).await;
-    if map.version < epoch.0 {
-        return Err(RpcError::Refused(format!("node {} does not know epoch {epoch}", node.id)));
-    }
-    let first_epoch = node.epoch_gate.get_first_epoch()?;
-    let recent_cursor = node.arrivals.lock().get_end_cursor(storage_group);
+    node.cluster_router.refresh_map(epoch.0.saturating_sub(1), sender.as_ref()).await;
+    let scope = node.get_listing_scope(epoch).ok_or_else(|| {
+        RpcError::Refused(format!("node {} has not rejoined, or lacks epoch {epoch}", node.id))
+    })?;
+    let recent_cursor = node.stored_piece_log.lock().get_end_cursor(storage_group);
     let (pieces, next_start_after) = node.list_page(storage_group, start_after);
-    Ok(PiecePage { pieces, next_start_after, first_epoch, recent_cursor })
+    Ok(PiecePage { pieces, next_start_after, scope, recent_cursor })
 }
 
 fn list_recent_pieces(
@@ -70,7 +71,8 @@ fn list_recent_pieces(
 ) -> Result<RecentPieces, RpcError> {
     node.epoch_gate.check_epoch(storage_group, epoch)?;
     let (min_age, max_count) = (node.options.comparison_interval, node.options.page_piece_count);
-    let pieces = node.arrivals.lock().list_recent(storage_group, cursor, min_age, max_count);
+    let pieces =
+        node.stored_piece_log.lock().list_recent(storage_group, cursor, min_age, max_count);
     let synchronizer = node.synchronizers.lock().get(&storage_group).and_then(Weak::upgrade);
     let is_synchronized = synchronizer.is_some_and(|group| group.is_synchronized(epoch));
     Ok(RecentPieces { pieces, is_synchronized })
@@ -100,6 +102,7 @@ pub fn get_status(node: &StorageNode) -> StorageStatus {
             + corrupt_piece_count,
         corrupt_piece_count,
         awaited_nodes: groups.iter().flat_map(|group| group.list_awaited_nodes()).collect(),
+        absent_disks: node.store.list_absent_disks(),
         has_rejoined: node.epoch_gate.get_first_epoch().is_ok(),
         put_bytes: statistics.put_bytes,
         repaired_bytes: node.repaired_bytes.load(Relaxed),

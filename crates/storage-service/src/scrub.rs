@@ -48,9 +48,12 @@ async fn scrub_group(
     let mut page = Some(node.list_page(storage_group, None));
     while let Some((pieces, last_piece)) = page {
         for id in pieces.into_iter().filter(|&id| pass.includes_piece(id)) {
-            let start_time = Instant::now();
-            if let Ok(piece) = node.store.scrub_piece(id, pass.start_time).await {
-                throttle.consume_bytes(start_time, piece.data.len().max(MIN_READ_BYTES)).await;
+            for part in node.store.list_parts(id) {
+                let start_time = Instant::now();
+                if let Ok(part) = node.store.scrub_piece(part.get_part_id(), pass.start_time).await
+                {
+                    throttle.consume_bytes(start_time, part.data.len().max(MIN_READ_BYTES)).await;
+                }
             }
         }
         tokio::task::yield_now().await;
@@ -68,7 +71,8 @@ pub async fn replace_corrupt_pieces(node: Arc<StorageNode>) {
             let successor = map.locate_piece(info.storage_group, info.id);
             damaged_groups.entry((info.storage_group, successor)).or_default().push(info.id);
         }
-        for ((storage_group, _), pieces) in damaged_groups {
+        for ((storage_group, _), mut pieces) in damaged_groups {
+            pieces.dedup();
             for batch in pieces.chunks(MAX_PIECES_PER_READ) {
                 if let Err(error) = repair_pieces(&node, storage_group, node.id, &[], batch).await {
                     tracing::debug!(%storage_group, %error, "repair failed");

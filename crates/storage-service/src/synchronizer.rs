@@ -11,9 +11,8 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use parking_lot::Mutex;
-use piecelog_controller::storage_placement::is_lost;
 use piecelog_proto::cluster::{ClusterMap, StorageMembership};
-use piecelog_proto::repair::{ListPieces, ListRecentPieces, StorageCommand};
+use piecelog_proto::repair::{FetchStoredParts, ListPieces, ListRecentPieces, StorageCommand};
 use piecelog_proto::{Epoch, ErrorKind, NodeId, PieceId, RpcError, StorageGroupId};
 use piecelog_runtime::Task;
 use tokio::time::Instant;
@@ -24,6 +23,7 @@ use super::membership::submit_command;
 use super::node::{StorageNode, TRANSFER_TIMEOUT};
 use super::piece_repair::Part;
 use super::repair::Deferral;
+use super::transfer::fetch_from_holder;
 
 /// A lack of space is reported after this time, within which reclamation often ends it.
 const NO_SPACE_TIMEOUT: Duration = Duration::from_secs(4);
@@ -64,8 +64,16 @@ impl PeerState {
 #[derive(Clone, Copy)]
 enum Position {
     Start,
-    Listing { backlog_index: usize, start_after: Option<PieceId>, recent_cursor: u64 },
-    Following { cursor: u64, end_time: Instant },
+    Listing {
+        backlog_index: usize,
+        start_after: Option<PieceId>,
+        recent_cursor: u64,
+        has_absent_disk: bool,
+    },
+    Following {
+        cursor: u64,
+        end_time: Instant,
+    },
 }
 
 impl Synchronizer {
@@ -134,8 +142,9 @@ impl Synchronizer {
         let needs_down_peers = self.needs_down_peers(&map);
         let peers = self.peers.keys().copied();
         peers.filter(move |&peer| {
-            let is_down = !map.is_node_up(peer) && !is_lost(&map, peer);
-            let is_pending = self.get_listing(&map, peer) == Listing::Pending;
+            let is_down = !map.is_node_up(peer) && !map.is_node_lost(peer);
+            let is_pending =
+                matches!(self.get_listing(&map, peer), Listing::Pending | Listing::Partial { .. });
             is_waiting && if is_down { needs_down_peers } else { is_pending }
         })
     }
@@ -152,13 +161,11 @@ impl Synchronizer {
     }
 
     fn get_listing(&self, map: &ClusterMap, holder: NodeId) -> Listing {
-        if holder == self.node.id
-            && let Ok(first_epoch) = self.node.epoch_gate.get_first_epoch()
-        {
-            return Listing::Intact { first_epoch };
+        if holder == self.node.id {
+            return self.node.get_listing_scope(self.membership.epoch).into();
         }
         match self.peers.get(&holder).map(|state| state.lock().listing).unwrap_or_default() {
-            Listing::Pending if is_lost(map, holder) => Listing::Damaged,
+            Listing::Pending if map.is_node_lost(holder) => Listing::Damaged,
             listing => listing,
         }
     }
@@ -174,6 +181,13 @@ impl Synchronizer {
                 position = Position::Start;
             }
             let result = match position {
+                Position::Following { .. } if self.has_absence_ended(peer).await => {
+                    self.compare_page(peer, Position::Start).await
+                }
+                Position::Following { .. } if !self.membership.members.contains(&peer) => {
+                    self.node.sleep_with_jitter(self.node.options.comparison_interval).await;
+                    Ok(position)
+                }
                 Position::Following { cursor, end_time } if Instant::now() < end_time => {
                     self.compare_recent_pieces(peer, cursor, end_time).await
                 }
@@ -195,11 +209,25 @@ impl Synchronizer {
         }
     }
 
-    /// A former member receives no new pieces, so it is needed for at most one listing.
+    /// A former member receives no new pieces, so it is needed for at most one complete listing.
     fn is_peer_needed(&self, peer: NodeId, position: Position) -> bool {
-        let is_unlisted = !matches!(position, Position::Following { .. });
-        !is_lost(&self.node.cluster_router.get_map(), peer)
+        let is_unlisted =
+            !matches!(position, Position::Following { .. }) || self.has_partial_listing(peer);
+        !self.node.cluster_router.get_map().is_node_lost(peer)
             && (self.membership.members.contains(&peer) || (is_unlisted && self.is_changing()))
+    }
+
+    fn has_partial_listing(&self, peer: NodeId) -> bool {
+        matches!(self.peers[&peer].lock().listing, Listing::Partial { .. })
+    }
+
+    /// Returns whether the disks that `peer` lacked during its listing have returned or are lost.
+    async fn has_absence_ended(&self, peer: NodeId) -> bool {
+        let request = FetchStoredParts { epoch: self.membership.epoch, pieces: Vec::new() };
+        self.has_partial_listing(peer)
+            && self.is_changing()
+            && (fetch_from_holder(&self.node, peer, self.storage_group, request).await)
+                .is_ok_and(|transfer| matches!(transfer.listing, Listing::Intact { .. }))
     }
 
     fn is_changing(&self) -> bool {
@@ -209,23 +237,31 @@ impl Synchronizer {
 
     /// Continues the full listing at `position`, or begins a new one.
     async fn compare_page(&self, peer: NodeId, position: Position) -> Result<Position, RpcError> {
-        let (backlog_index, start_after, recent_cursor) = match position {
-            Position::Listing { backlog_index, start_after, recent_cursor } => {
-                (backlog_index, start_after, Some(recent_cursor))
+        let (backlog_index, start_after, recent_cursor, has_absent_disk) = match position {
+            Position::Listing { backlog_index, start_after, recent_cursor, has_absent_disk } => {
+                (backlog_index, start_after, Some(recent_cursor), has_absent_disk)
             }
-            Position::Start | Position::Following { .. } => (0, None, None),
+            Position::Start | Position::Following { .. } => (0, None, None, false),
         };
         let (backlog, epoch) = (&self.backlogs[backlog_index], self.membership.epoch);
         let request = ListPieces { storage_group: backlog.origin, epoch, start_after };
-        let (page, _) = self.node.call_node(peer, &request, TRANSFER_TIMEOUT).await?;
+        let mut page =
+            self.node.cluster_router.call_member(peer, &request, TRANSFER_TIMEOUT).await?;
+        page.scope.has_absent_disk |= has_absent_disk;
         let recent_cursor = recent_cursor.unwrap_or(page.recent_cursor);
         self.repair_listed_pieces(backlog, peer, page.pieces).await?;
         let start_after = page.next_start_after;
         let backlog_index = backlog_index + usize::from(start_after.is_none());
         if backlog_index < self.backlogs.len() {
-            return Ok(Position::Listing { backlog_index, start_after, recent_cursor });
+            let has_absent_disk = page.scope.has_absent_disk;
+            return Ok(Position::Listing {
+                backlog_index,
+                start_after,
+                recent_cursor,
+                has_absent_disk,
+            });
         }
-        self.peers[&peer].lock().listing = Listing::Intact { first_epoch: page.first_epoch };
+        self.peers[&peer].lock().listing = Some(page.scope).into();
         let duration = self.node.environment.add_jitter(self.node.options.full_comparison_interval);
         Ok(Position::Following { cursor: recent_cursor, end_time: Instant::now() + duration })
     }
@@ -238,7 +274,8 @@ impl Synchronizer {
     ) -> Result<Position, RpcError> {
         let (storage_group, epoch) = (self.storage_group, self.membership.epoch);
         let request = ListRecentPieces { storage_group, epoch, cursor };
-        let (response, _) = self.node.call_node(peer, &request, TRANSFER_TIMEOUT).await?;
+        let response =
+            self.node.cluster_router.call_member(peer, &request, TRANSFER_TIMEOUT).await?;
         self.peers[&peer].lock().is_synchronized = response.is_synchronized;
         self.complete_change().await;
         let Some(pieces) = response.pieces else { return Ok(Position::Start) };
@@ -258,11 +295,12 @@ impl Synchronizer {
         if group.current.epoch != epoch || group.previous.is_empty() {
             return;
         }
-        let mut members = list_required_members(group, |node| is_lost(&map, node));
+        let mut members = list_required_members(group, |node| map.is_node_lost(node));
         if members.next() == Some(self.node.id)
             && self.is_synchronized(epoch)
             && members.all(|member| self.peers[&member].lock().is_synchronized)
         {
+            assert_eq!(group.current, self.membership, "an epoch has one membership (I8)");
             submit_command(&self.node, StorageCommand::CompleteChange { storage_group, epoch })
                 .await;
             tracing::info!(%storage_group, %epoch, "completed the change of a storage group");
@@ -283,5 +321,5 @@ impl Synchronizer {
 fn has_lost_raft_host(old_map: &ClusterMap, map: &ClusterMap) -> bool {
     let mut hosts = old_map.raft_groups.values().flatten();
     old_map.version != map.version
-        && hosts.any(|&host| is_lost(map, host) && !is_lost(old_map, host))
+        && hosts.any(|&host| map.is_node_lost(host) && !old_map.is_node_lost(host))
 }

@@ -6,23 +6,26 @@ use std::sync::Arc;
 use bytes::{Bytes, BytesMut};
 use futures::future::join_all;
 use piecelog_proto::checksum::CHUNK_BYTES;
-use piecelog_proto::repair::{
-    FetchPieces, FetchStoredParts, MAX_PIECES_PER_READ, PieceCopy, StoredPart, StoredParts,
-};
+use piecelog_proto::repair::{FetchStoredParts, MAX_PIECES_PER_READ, StoredPart, StoredParts};
 use piecelog_proto::shard::ChunkRanges;
-use piecelog_proto::{Epoch, NodeId, PieceId, RpcError, StorageGroupId};
+use piecelog_proto::{NodeId, PieceId, RpcError, StorageGroupId};
+use piecelog_rpc::Payload;
 use piecelog_storage::{Piece, PieceError};
 use tokio::sync::SemaphorePermit;
+use tokio::time::Instant;
 
 use super::coverage::Listing;
 use super::handlers::{acquire_read_permit, check_limit};
 use super::node::{StorageNode, TRANSFER_TIMEOUT};
 
+type PartResults = Vec<Result<Piece, PieceError>>;
+
 /// What one holder has of a prefix of the requested pieces.
 pub struct Transfer {
     /// What the absence of a piece proves.
     pub listing: Listing,
-    pub results: Vec<Result<Piece, PieceError>>,
+    /// For each piece, one result per stored part.
+    pub results: Vec<PartResults>,
     /// The bytes of data that crossed the network.
     pub byte_count: usize,
 }
@@ -34,28 +37,22 @@ pub async fn fetch_from_holder(
     storage_group: StorageGroupId,
     request: FetchStoredParts,
 ) -> Result<Transfer, RpcError> {
-    let to_listing = |first_epoch: Option<Epoch>| {
-        first_epoch.map_or(Listing::Pending, |first_epoch| Listing::Intact { first_epoch })
-    };
     if holder == node.id {
-        let listing = to_listing(node.epoch_gate.confirm_seal(request.epoch));
+        let listing = node.get_listing_scope(request.epoch).into();
         let results = read_batch(node, &request.pieces).await?;
         return Ok(Transfer { listing, results, byte_count: 0 });
     }
-    let (listing, parts, mut payload) = if node.cluster_router.get_map().has_format_version(2) {
-        let (response, payload) = node.call_node(holder, &request, TRANSFER_TIMEOUT).await?;
-        (to_listing(response.first_epoch), response.parts, payload)
-    } else {
-        // This response names no epoch, so only the answers of all holders prove an absence.
-        let request = FetchPieces { pieces: request.pieces.clone() };
-        let (copies, payload) = node.call_node(holder, &request, TRANSFER_TIMEOUT).await?;
-        (Listing::Damaged, copies.into_iter().map(StoredPart::from).collect(), payload)
-    };
+    let (router, deadline) = (&node.cluster_router, Instant::now() + TRANSFER_TIMEOUT);
+    let endpoint = router.get_endpoint(holder).ok_or(RpcError::StaleMap)?;
+    let (response, mut payload) =
+        router.pool().call_with_payload(&endpoint, &request, Payload::default(), deadline).await?;
     let byte_count = payload.len();
-    let results = (request.pieces.into_iter().zip(parts))
-        .map(|(id, part)| unpack_part(id, storage_group, part, &mut payload))
-        .collect();
-    Ok(Transfer { listing, results, byte_count })
+    let unpack_parts = |(id, parts): (PieceId, Vec<Option<StoredPart>>)| {
+        let unpack = |part| unpack_part(id, storage_group, part, &mut payload);
+        parts.into_iter().map(unpack).collect()
+    };
+    let results = request.pieces.into_iter().zip(response.parts).map(unpack_parts).collect();
+    Ok(Transfer { listing: response.scope.into(), results, byte_count })
 }
 
 pub async fn serve_stored_parts(
@@ -63,31 +60,31 @@ pub async fn serve_stored_parts(
     FetchStoredParts { epoch, pieces }: FetchStoredParts,
 ) -> Result<(StoredParts, Vec<Bytes>), RpcError> {
     // The seal must precede the reads.
-    let first_epoch = node.epoch_gate.confirm_seal(epoch);
-    let (results, mut payload) = (read_batch(&node, &pieces).await?, Vec::new());
-    let parts = results.into_iter().map(|result| pack_part(result, &mut payload)).collect();
-    Ok((StoredParts { first_epoch, parts }, payload))
-}
-
-pub async fn serve_copies(
-    node: Arc<StorageNode>,
-    FetchPieces { pieces }: FetchPieces,
-) -> Result<(Vec<PieceCopy>, Vec<Bytes>), RpcError> {
-    let request = FetchStoredParts { epoch: Epoch::default(), pieces };
-    let (StoredParts { parts, .. }, payload) = serve_stored_parts(node, request).await?;
-    if parts.iter().any(|part| part.shard.is_some() || !part.released.is_empty()) {
-        return Err(RpcError::StaleMap);
+    let (scope, mut payload) = (node.get_listing_scope(epoch), Vec::new());
+    let mut parts = Vec::new();
+    for results in read_batch(&node, &pieces).await? {
+        let pack = |result: Result<_, _>| Some(pack_part(result.ok()?, &mut payload));
+        parts.push(results.into_iter().map(pack).collect());
     }
-    Ok((parts.into_iter().map(|part| part.copy).collect(), payload))
+    Ok((StoredParts { scope, parts }, payload))
 }
 
-/// Reads the prefix of `pieces` that fills one transfer batch.
-async fn read_batch(
-    node: &StorageNode,
-    pieces: &[PieceId],
-) -> Result<Vec<Result<Piece, PieceError>>, RpcError> {
+/// Reads all parts of the prefix of `pieces` that fills one transfer batch.
+async fn read_batch(node: &StorageNode, pieces: &[PieceId]) -> Result<Vec<PartResults>, RpcError> {
     let (pieces, _permit) = admit_batch(node, pieces).await?;
-    check_resources(join_all(pieces.iter().map(|&id| node.store.read_piece(id))).await)
+    let results = join_all(pieces.iter().map(|&id| read_parts(node, id))).await;
+    results.into_iter().map(check_resources).collect()
+}
+
+async fn read_parts(node: &StorageNode, id: PieceId) -> PartResults {
+    loop {
+        let parts = node.store.list_parts(id).into_iter();
+        let results = join_all(parts.map(|part| node.store.read_piece(part.get_part_id()))).await;
+        // A copy may have replaced a shard since the listing.
+        if !results.contains(&Err(PieceError::NotFound)) {
+            return results;
+        }
+    }
 }
 
 /// Returns the prefix of `pieces` that fills one transfer batch, and the permit to read it.
@@ -99,7 +96,8 @@ pub async fn admit_batch<'a>(
     let (mut piece_count, mut byte_count) = (0, 0);
     for &id in pieces {
         piece_count += 1;
-        byte_count += node.store.get_piece_info(id).map_or(0, |info| info.length as usize);
+        byte_count +=
+            node.store.list_parts(id).iter().map(|part| part.length as usize).sum::<usize>();
         if byte_count >= node.options.transfer_batch_bytes {
             break;
         }
@@ -108,9 +106,7 @@ pub async fn admit_batch<'a>(
 }
 
 /// A lack of resources says nothing about a piece, so it fails the whole batch.
-pub fn check_resources(
-    results: Vec<Result<Piece, PieceError>>,
-) -> Result<Vec<Result<Piece, PieceError>>, RpcError> {
+pub fn check_resources(results: PartResults) -> Result<PartResults, RpcError> {
     if results.contains(&Err(PieceError::Overloaded)) {
         Err(RpcError::Overloaded)
     } else {
@@ -118,29 +114,21 @@ pub fn check_resources(
     }
 }
 
-fn pack_part(result: Result<Piece, PieceError>, payload: &mut Vec<Bytes>) -> StoredPart {
-    match result {
-        Ok(Piece { checksums, data, shard, stripe_checksums, released, .. }) => {
-            payload.extend(list_stored_spans(data.len(), &released).map(|span| data.slice(span)));
-            let copy = PieceCopy::Valid { length: data.len() as u32, checksums };
-            StoredPart { copy, shard, stripe_checksums, released }
-        }
-        Err(PieceError::NotFound) => PieceCopy::Missing.into(),
-        Err(_) => PieceCopy::Corrupt.into(),
-    }
+fn pack_part(part: Piece, payload: &mut Vec<Bytes>) -> StoredPart {
+    let Piece { checksums, data, shard, stripe_checksums, released, .. } = part;
+    payload.extend(list_stored_spans(data.len(), &released).map(|span| data.slice(span)));
+    StoredPart { length: data.len() as u32, checksums, shard, stripe_checksums, released }
 }
 
 fn unpack_part(
     id: PieceId,
     storage_group: StorageGroupId,
-    StoredPart { copy, shard, stripe_checksums, released }: StoredPart,
+    part: Option<StoredPart>,
     payload: &mut Bytes,
 ) -> Result<Piece, PieceError> {
-    let (length, checksums) = match copy {
-        PieceCopy::Valid { length, checksums } => (length as usize, checksums),
-        PieceCopy::Missing => return Err(PieceError::NotFound),
-        PieceCopy::Corrupt => return Err(PieceError::Corrupt),
-    };
+    let StoredPart { length, checksums, shard, stripe_checksums, released } =
+        part.ok_or(PieceError::Corrupt)?;
+    let length = length as usize;
     let data = if released.is_empty() {
         payload.split_to(length)
     } else {
@@ -176,7 +164,7 @@ mod tests {
         let mut piece = Piece::from_copy(id, storage_group, compute_chunk_checksums(&data), data);
         piece.released = vec![0..1, 2..3, 5..6].into();
         let mut buffers = Vec::new();
-        let part = pack_part(Ok(piece.clone()), &mut buffers);
+        let part = Some(pack_part(piece.clone(), &mut buffers));
         let mut payload = Bytes::from(buffers.concat());
         assert_eq!(payload.len(), CHUNK_BYTES + 10);
         assert_eq!(unpack_part(id, storage_group, part, &mut payload), Ok(piece));

@@ -1,32 +1,22 @@
-//! Verifies pieces on the device for `fsck`.
+//! Verifies pieces on the device for `fsck` and for the departure of a node.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use piecelog_proto::RpcError;
-use piecelog_proto::repair::{CopyStatus, VerifyParts, VerifyPieces};
+use piecelog_proto::repair::{CopyStatus, VerifyParts};
 use piecelog_proto::shard::ChunkRanges;
 use piecelog_storage::{Piece, PieceError};
 use tokio::time::Instant;
 
 use super::node::StorageNode;
+use super::repair::PIECE_COST_BYTES;
 use super::transfer::{admit_batch, check_resources};
 
 const MAX_CONCURRENT_PIECE_COUNT: usize = 16;
 /// A request starts no further piece after this time, because each may need the metadata of a file.
 const MAX_REQUEST_DURATION: Duration = Duration::from_secs(1);
-/// Applies to [`VerifyPieces`], which states no age.
-const DEFAULT_METADATA_AGE: Duration = Duration::from_secs(10);
-
-pub async fn verify_pieces(
-    node: Arc<StorageNode>,
-    VerifyPieces { pieces }: VerifyPieces,
-) -> Result<Vec<CopyStatus>, RpcError> {
-    let request =
-        VerifyParts { pieces, max_metadata_age_ms: DEFAULT_METADATA_AGE.as_millis() as u32 };
-    Ok(verify_parts(node, request).await?.into_iter().map(|(status, _)| status).collect())
-}
 
 pub async fn verify_parts(
     node: Arc<StorageNode>,
@@ -34,13 +24,21 @@ pub async fn verify_parts(
 ) -> Result<Vec<(CopyStatus, ChunkRanges)>, RpcError> {
     let start_time = Instant::now();
     let min_time = start_time - Duration::from_millis(request.max_metadata_age_ms.into());
-    let (pieces, _permit) = admit_batch(&node, &request.pieces).await?;
+    let (pieces, permit) = admit_batch(&node, &request.pieces).await?;
     let indexes = (0..pieces.len())
         .take_while(|&index| index == 0 || start_time.elapsed() < MAX_REQUEST_DURATION);
-    let verifications =
-        stream::iter(indexes).map(|index| node.store.verify_piece(pieces[index], min_time));
+    let verify_part = async |index: usize| {
+        let part = node.find_part(pieces[index]).ok_or(PieceError::NotFound)?;
+        node.store.verify_piece(part.get_part_id(), min_time).await
+    };
+    let verifications = stream::iter(indexes).map(verify_part);
     let mut results: Vec<_> =
         verifications.buffered(MAX_CONCURRENT_PIECE_COUNT).boxed().collect().await;
+    drop(permit);
+    if request.is_throttled {
+        let byte_count = results.iter().flatten().map(|part| part.data.len() + PIECE_COST_BYTES);
+        node.repair_throttle.consume_bytes(start_time, byte_count.sum()).await;
+    }
     // A timeout has no status, so the response ends before it.
     match results.iter().position(|result| *result == Err(PieceError::TimedOut)) {
         Some(0) => return Err(RpcError::Overloaded),

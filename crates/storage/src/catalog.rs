@@ -18,7 +18,7 @@ use tokio::time::Instant;
 
 use crate::disk::{ContainerKind, ContainerName, Disk};
 use crate::index::{ContainerId, PieceIndex, StoredPiece};
-use crate::piece::{PieceInfo, count_retained_bytes};
+use crate::piece::{PartId, PieceInfo, count_retained_bytes};
 use crate::segment::record::{compute_record_length, compute_stored_bytes};
 use crate::volume::layout::Layout;
 
@@ -64,7 +64,7 @@ pub(crate) struct Container {
     /// The total length of a segment's batches. For a volume, the space that pieces held or could
     /// have taken when it was last open.
     pub written_bytes: u64,
-    /// It is 0 only without pieces.
+    /// The stored bytes of the indexed pieces in this container; 0 only if it has none.
     pub live_bytes: u64,
     pub creation_time: Instant,
     /// Background work skips the container until this time.
@@ -118,7 +118,7 @@ pub(crate) struct Catalog {
     /// them too, because a recovery of their log group may have made them live again.
     dead_chunks: FxHashMap<PieceId, ChunkRanges>,
     last_container: ContainerId,
-    corrupt_pieces: BTreeSet<PieceId>,
+    corrupt_pieces: BTreeSet<PartId>,
     pub piece_count: u64,
     /// The total length of the pieces, without released chunks.
     pub piece_bytes: u64,
@@ -229,12 +229,16 @@ impl Catalog {
 
     /// Returns whether the index still refers to this copy of the piece.
     pub fn is_current(&self, piece: &StoredPiece) -> bool {
-        self.index.get(piece.info.id).as_ref() == Some(piece)
+        self.index.get(piece.info.get_part_id()).as_ref() == Some(piece)
     }
 
-    /// Adds a durable piece, which replaces any other copy.
+    /// Adds a durable part, which replaces an earlier record of it. A copy also replaces the shards
+    /// of its piece, so that the conversion of a coded group needs less space.
     pub fn insert_piece(&mut self, piece: StoredPiece) {
-        self.remove_piece(piece.info.id);
+        match piece.info.shard {
+            Some(_) => self.remove_part(piece.info.get_part_id()),
+            None => self.remove_piece(piece.info.id),
+        }
         self.insert_absent_piece(piece);
     }
 
@@ -250,25 +254,36 @@ impl Catalog {
         }
     }
 
+    /// Removes all parts of the piece `id`.
     pub fn remove_piece(&mut self, id: PieceId) {
+        let find_part = |index: &PieceIndex| index.list_parts(id).next();
+        while let Some(part) = find_part(&self.index) {
+            self.remove_part(part.info.get_part_id());
+        }
+    }
+
+    pub fn remove_part(&mut self, id: PartId) {
         let Some(piece) = self.index.remove(id) else { return };
         self.corrupt_pieces.remove(&id);
         self.account_piece(&piece, -1);
-        self.dead_chunks.remove(&id);
+        if id.slot.is_none() {
+            self.dead_chunks.remove(&id.piece);
+        }
     }
 
     /// `chunks` are those of the whole piece. Their translation to the stripes of a shard must happen
     /// under the lock, because a copy can replace the shard at any time.
     pub fn release_chunks(&mut self, id: PieceId, chunks: &ChunkRanges) {
-        if let Some(piece) = self.index.get(id)
-            && (self.layouts.contains_key(&piece.location.container)
-                || u64::from(piece.info.length)
-                    >= self.get_disk(&piece).options.min_volume_piece_bytes)
-        {
-            let stripes = piece.info.shard.map(|shard| shard.list_covered_stripes(chunks));
-            self.account_piece(&piece, -1);
-            self.mark_released(&piece, stripes.as_ref().unwrap_or(chunks));
-            self.account_piece(&piece, 1);
+        for piece in Vec::from_iter(self.index.list_parts(id)) {
+            let min_bytes = self.get_disk(&piece).options.min_volume_piece_bytes;
+            if self.layouts.contains_key(&piece.location.container)
+                || u64::from(piece.info.length) >= min_bytes
+            {
+                let stripes = piece.info.shard.map(|shard| shard.list_covered_stripes(chunks));
+                self.account_piece(&piece, -1);
+                self.mark_released(&piece, stripes.as_ref().unwrap_or(chunks));
+                self.account_piece(&piece, 1);
+            }
         }
     }
 
@@ -336,7 +351,7 @@ impl Catalog {
 
     /// Does nothing if the piece has been moved, replaced or deleted since it was read.
     pub fn mark_corrupt(&mut self, piece: &StoredPiece) {
-        if self.is_current(piece) && self.corrupt_pieces.insert(piece.info.id) {
+        if self.is_current(piece) && self.corrupt_pieces.insert(piece.info.get_part_id()) {
             let Container { disk, name, is_suspect, is_unrecoverable, .. } =
                 self.get_container_mut(piece.location.container);
             if !disk.health.has_failed() && !*is_unrecoverable {
@@ -360,15 +375,15 @@ impl Catalog {
 
     /// Records a verification of the whole piece on the device, which shows that an error was transient.
     pub fn mark_intact(&mut self, piece: &StoredPiece) {
-        if self.is_corrupt(piece.info.id)
+        if self.is_corrupt(piece.info.get_part_id())
             && self.is_current(piece)
             && !self.get_disk(piece).health.is_evacuating()
         {
-            self.corrupt_pieces.remove(&piece.info.id);
+            self.corrupt_pieces.remove(&piece.info.get_part_id());
         }
     }
 
-    pub fn is_corrupt(&self, id: PieceId) -> bool {
+    pub fn is_corrupt(&self, id: PartId) -> bool {
         self.corrupt_pieces.contains(&id)
     }
 

@@ -17,7 +17,6 @@ use crate::disk::Disk;
 use crate::index::{ContainerId, StoredPiece};
 use crate::reader::{ReadSource, read_pieces};
 use crate::segment::recovery::read_footer;
-use crate::writer::MoveGate;
 
 const WRITE_RETRY_DELAY: Duration = Duration::from_secs(1);
 /// The length of the pieces that are read at once. The disk's scheduler divides their writes.
@@ -26,12 +25,11 @@ const READ_BYTES: u64 = 2 << 20;
 pub(crate) struct Cleaner {
     disk: Arc<Disk>,
     catalog: SharedCatalog,
-    move_gate: MoveGate,
 }
 
 impl Cleaner {
-    pub fn new(disk: Arc<Disk>, catalog: SharedCatalog, move_gate: MoveGate) -> Self {
-        Self { disk, catalog, move_gate }
+    pub fn new(disk: Arc<Disk>, catalog: SharedCatalog) -> Self {
+        Self { disk, catalog }
     }
 
     pub async fn run(self) {
@@ -121,12 +119,10 @@ impl Cleaner {
     async fn move_pieces(
         &self,
         appender: &mut Appender,
-        originals: Vec<StoredPiece>,
+        mut originals: Vec<StoredPiece>,
         destination: Destination,
     ) -> io::Result<()> {
-        let begin_move = |piece| Some((piece, self.move_gate.begin_move(&piece)?));
-        let (originals, _permits): (Vec<_>, Vec<_>) =
-            originals.into_iter().filter_map(begin_move).unzip();
+        originals.retain(|piece| self.catalog.lock().is_current(piece));
         let results = read_pieces(&self.catalog, &originals, ReadSource::Cache).await;
         let (originals, pieces): (Vec<_>, Vec<_>) = (originals.into_iter().zip(results))
             .filter_map(|(original, result)| Some((original, result.ok()?)))

@@ -61,8 +61,6 @@ pub(crate) struct Disk {
     image_reserve_bytes: u64,
     /// The bytes written since the store was opened, indexed by their cause.
     written_bytes: [AtomicU64; WriteCause::ALL.len()],
-    /// The highest put number on all disks of the store.
-    last_put_number: Arc<AtomicU64>,
     /// The space left for puts: the last measurement minus the puts admitted since.
     free_bytes: AtomicI64,
     /// The dead space of volumes at that measurement, which trimming would add.
@@ -83,7 +81,6 @@ impl Disk {
         environment: &Environment,
         path: &Path,
         mut options: StoreOptions,
-        last_put_number: Arc<AtomicU64>,
     ) -> io::Result<(Arc<Self>, Vec<ContainerName>)> {
         let (directory, segments) = SegmentDirectory::open(environment, path).await?;
         let (volume_files, volumes) = VolumeFiles::open(environment.file_system(), path).await?;
@@ -109,7 +106,6 @@ impl Disk {
             health: DiskHealth::default(),
             volume_counters: Mutex::default(),
             written_bytes: Default::default(),
-            last_put_number,
             free_bytes: AtomicI64::new(0),
             trimmable_bytes: AtomicU64::new(0),
             cleaning_bytes: AtomicU64::new(0),
@@ -122,14 +118,6 @@ impl Disk {
             names.extend(sequences.into_iter().map(|sequence| ContainerName { kind, sequence }));
         }
         Ok((Arc::new(disk), names))
-    }
-
-    pub fn allocate_put_number(&self) -> u64 {
-        self.last_put_number.fetch_add(1, Relaxed).wrapping_add(1)
-    }
-
-    pub fn record_put_number(&self, put_number: u64) {
-        self.last_put_number.fetch_max(put_number, Relaxed);
     }
 
     pub fn count_write(&self, cause: WriteCause, byte_count: u64) {

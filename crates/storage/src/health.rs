@@ -20,6 +20,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::catalog::{Container, ITEMS_PER_LOCK, SharedCatalog};
 use crate::disk::{Disk, is_out_of_resources, is_out_of_space};
+use crate::disk_set::DiskSet;
 
 const PROBE_FILE: &str = "probe";
 /// The interval between probes of a disk without errors.
@@ -28,7 +29,7 @@ const PROBE_INTERVAL: Duration = Duration::from_secs(4);
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 /// A disk has failed after this many failed probes in a row.
 const FAILED_PROBE_COUNT: u32 = 3;
-/// A disk hangs if a probe takes this long.
+/// A disk hangs if one operation of a probe takes this long.
 const PROBE_TIMEOUT_SECONDS: u32 = 10;
 /// A read fails after this time, so that its piece is replaced.
 const READ_TIMEOUT_SECONDS: u32 = 30;
@@ -53,8 +54,7 @@ pub fn report_unusable_disk(directory: &Path, error: &io::Error) -> DiskStatus {
     DiskStatus { directory, failure: Some(error.to_string()), ..Default::default() }
 }
 
-/// Awaits `opening`, and logs `directory` while that takes long. A start without a disk that is only
-/// late could lose its pieces, so there is no timeout.
+/// Awaits `opening`, and logs `directory` while that takes long.
 pub async fn report_slow_opening<T>(directory: &Path, opening: impl Future<Output = T>) -> T {
     let (mut opening, start_time) = (pin!(opening), Instant::now());
     loop {
@@ -62,7 +62,7 @@ pub async fn report_slow_opening<T>(directory: &Path, opening: impl Future<Outpu
             return output;
         }
         let (directory, seconds) = (directory.display(), start_time.elapsed().as_secs());
-        tracing::warn!(%directory, seconds, "the start is still waiting for a disk");
+        tracing::warn!(%directory, seconds, "a disk is still being opened");
     }
 }
 
@@ -97,6 +97,12 @@ impl DiskHealth {
         self.is_evacuating.load(Relaxed)
     }
 
+    /// Records `error`, unless the disk has already failed.
+    pub fn record_failure(&self, error: &io::Error, is_evacuating: bool) {
+        self.failure.lock().get_or_insert_with(|| (Instant::now(), error.to_string()));
+        self.is_evacuating.fetch_or(is_evacuating, Relaxed);
+    }
+
     pub fn request_probe(&self) {
         self.probe_requests.notify_one();
     }
@@ -107,6 +113,15 @@ impl DiskHealth {
             if self.has_failed() { FAILED_DISK_READ_TIMEOUT_SECONDS } else { READ_TIMEOUT_SECONDS }
         };
         limit_operation(self, read, get_timeout_seconds).await?
+    }
+
+    /// Like [`Self::limit_read`], for a verification. No other node can answer for it, so it also
+    /// waits for a failed disk, which may only be slow.
+    pub async fn limit_verification<T>(
+        &self,
+        read: impl Future<Output = io::Result<T>>,
+    ) -> io::Result<T> {
+        limit_operation(self, read, || READ_TIMEOUT_SECONDS).await?
     }
 }
 
@@ -135,19 +150,17 @@ async fn limit_operation<T>(
     }
 }
 
-pub(crate) async fn monitor_disk(
-    disk: Arc<Disk>,
-    all_disks: Vec<Arc<Disk>>,
-    catalog: SharedCatalog,
-) {
+pub(crate) async fn monitor_disk(disk: Arc<Disk>, disk_set: Arc<DiskSet>) {
+    let catalog = &disk_set.catalog;
     let (mut failure_count, mut marking_task) = (0, None);
     let record_failure = |error: io::Error, marking_task: &mut Option<Task>| {
-        disk.health.failure.lock().get_or_insert_with(|| {
+        if !disk.health.has_failed() {
             tracing::error!(%disk, %error, "a disk has failed");
-            (Instant::now(), error.to_string())
-        });
-        if all_disks.iter().any(|other| !other.health.has_failed()) {
-            disk.health.is_evacuating.store(true, Relaxed);
+        }
+        let is_evacuating = (disk_set.list_open_disks().iter())
+            .any(|other| !Arc::ptr_eq(other, &disk) && !other.health.has_failed());
+        disk.health.record_failure(&error, is_evacuating);
+        if is_evacuating {
             marking_task.get_or_insert_with(|| {
                 disk.environment.spawn(mark_pieces(disk.clone(), catalog.clone(), |_| true))
             });
@@ -184,14 +197,25 @@ pub(crate) async fn monitor_disk(
 
 /// Fails unless a file can be created, written durably and read from the device.
 async fn probe_disk(disk: &Disk) -> io::Result<()> {
-    let (file_system, path) =
-        (disk.environment.file_system(), disk.directory.path().join(PROBE_FILE));
-    let file = file_system.open_file(&path, OpenMode::Create).await?;
+    let (file_system, path, health) =
+        (disk.environment.file_system(), disk.directory.path().join(PROBE_FILE), &disk.health);
+    let file = count_if_slow(health, file_system.open_file(&path, OpenMode::Create)).await?;
     let round_trip = async {
-        file.write_and_sync_at(0, vec![PROBE_FILE.into()]).await?;
-        read_with_retries(&*disk.open_uncached_file(&path).await?, 0, PROBE_FILE.len()).await
+        count_if_slow(health, file.write_and_sync_at(0, vec![PROBE_FILE.into()])).await?;
+        let file = count_if_slow(health, disk.open_uncached_file(&path)).await?;
+        count_if_slow(health, read_with_retries(&*file, 0, PROBE_FILE.len())).await
     };
     round_trip.await.and(file_system.remove_file(&path).await)
+}
+
+/// Lets the completion of `operation` restart the timeouts of [`limit_operation`].
+async fn count_if_slow<T>(health: &DiskHealth, operation: impl Future<Output = T>) -> T {
+    let start_time = Instant::now();
+    let output = operation.await;
+    if start_time.elapsed() > Duration::from_secs(1) {
+        health.slow_completion_count.fetch_add(1, Relaxed);
+    }
+    output
 }
 
 /// Marks the pieces in the selected containers of `disk` as corrupt.

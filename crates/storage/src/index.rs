@@ -1,6 +1,6 @@
-//! Maps piece IDs to the locations of their records.
+//! Maps copies and shards to the locations of their records.
 //!
-//! A client uploads to few storage groups, so the pieces of one lease and storage group share a
+//! A client uploads to few storage groups, so the parts of one lease, storage group and slot share a
 //! partition, in which each needs only 24 bytes. The index grows without rehash pauses.
 
 mod sequence_map;
@@ -8,11 +8,12 @@ mod sequence_map;
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 
+use itertools::Itertools;
 use piecelog_proto::shard::Shard;
 use piecelog_proto::{GroupId, LeaseId, PieceId, Sequence, StorageGroupId};
 
 use self::sequence_map::SequenceMap;
-use crate::piece::PieceInfo;
+use crate::piece::{PartId, PieceInfo};
 
 /// Identifies a container of any disk. It is not stored, and not reused while the process runs.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -66,72 +67,94 @@ impl Value {
     }
 }
 
+/// A storage group and a slot, which is `None` for copies.
+pub type Partition = (StorageGroupId, Option<u8>);
+
+fn get_partition(info: &PieceInfo) -> Partition {
+    (info.storage_group, info.get_part_id().slot)
+}
+
 #[derive(Default)]
 struct LeasePieces {
     /// The highest sequence ever inserted. The lookup of a new piece ends at this comparison.
     max_sequence: Sequence,
-    /// In ascending order of their storage groups. No partition is empty.
-    partitions: Vec<(StorageGroupId, SequenceMap<Value>)>,
+    /// In ascending order. No partition is empty.
+    partitions: Vec<(Partition, SequenceMap<Value>)>,
 }
 
 #[derive(Default)]
 pub(crate) struct PieceIndex {
     /// Every lease has a partition.
     leases: BTreeMap<(GroupId, LeaseId), LeasePieces>,
-    partition_counts: BTreeMap<StorageGroupId, usize>,
+    /// The number of leases that have each partition.
+    lease_counts: BTreeMap<Partition, usize>,
 }
 
 impl PieceIndex {
-    pub fn get(&self, id: PieceId) -> Option<StoredPiece> {
-        let lease = self.leases.get(&(id.group, id.lease));
-        let mut partitions =
-            lease.filter(|lease| id.sequence <= lease.max_sequence)?.partitions.iter();
-        partitions.find_map(|(group, pieces)| Some(pieces.get(id.sequence)?.to_piece(id, *group)))
+    pub fn get(&self, PartId { piece: id, slot }: PartId) -> Option<StoredPiece> {
+        let mut partitions = self.list_lease_partitions(id).filter(|entry| entry.0.1 == slot);
+        partitions.find_map(|(key, pieces)| Some(pieces.get(id.sequence)?.to_piece(id, key.0)))
     }
 
-    /// The piece must be absent.
+    pub fn list_parts(&self, id: PieceId) -> impl Iterator<Item = StoredPiece> {
+        self.list_lease_partitions(id)
+            .filter_map(move |(key, pieces)| Some(pieces.get(id.sequence)?.to_piece(id, key.0)))
+    }
+
+    fn list_lease_partitions(
+        &self,
+        id: PieceId,
+    ) -> impl Iterator<Item = &(Partition, SequenceMap<Value>)> {
+        let lease = self.leases.get(&(id.group, id.lease));
+        let lease = lease.filter(|lease| id.sequence <= lease.max_sequence);
+        lease.into_iter().flat_map(|lease| &lease.partitions)
+    }
+
+    /// The part must be absent.
     pub fn insert(&mut self, piece: StoredPiece) {
-        let PieceInfo { id, storage_group, .. } = piece.info;
+        let (id, partition) = (piece.info.id, get_partition(&piece.info));
         let LeasePieces { max_sequence, partitions } =
             self.leases.entry((id.group, id.lease)).or_default();
         *max_sequence = id.sequence.max(*max_sequence);
-        let search_result = partitions.binary_search_by_key(&storage_group, |entry| entry.0);
+        let search_result = partitions.binary_search_by_key(&partition, |entry| entry.0);
         let index = search_result.unwrap_or_else(|index| {
-            *self.partition_counts.entry(storage_group).or_default() += 1;
-            partitions.insert(index, (storage_group, SequenceMap::new()));
+            *self.lease_counts.entry(partition).or_default() += 1;
+            partitions.insert(index, (partition, SequenceMap::new()));
             index
         });
         partitions[index].1.insert(id.sequence, Value::from_piece(piece));
     }
 
-    /// Replaces the location of a piece that is present.
+    /// Replaces the location of a part that is present.
     pub fn update(&mut self, piece: StoredPiece) {
-        let PieceInfo { id, storage_group, .. } = piece.info;
+        let (id, partition) = (piece.info.id, get_partition(&piece.info));
         let lease = self.leases.get_mut(&(id.group, id.lease));
-        let partition = lease
-            .and_then(|lease| lease.partitions.iter_mut().find(|entry| entry.0 == storage_group));
-        let value = partition.and_then(|(_, pieces)| pieces.get_mut(id.sequence));
-        *value.expect("the piece is present") = Value::from_piece(piece);
+        let entry =
+            lease.and_then(|lease| lease.partitions.iter_mut().find(|entry| entry.0 == partition));
+        let value = entry.and_then(|(_, pieces)| pieces.get_mut(id.sequence));
+        *value.expect("the part is present") = Value::from_piece(piece);
     }
 
-    pub fn remove(&mut self, id: PieceId) -> Option<StoredPiece> {
+    pub fn remove(&mut self, PartId { piece: id, slot }: PartId) -> Option<StoredPiece> {
         let lease = self.leases.get_mut(&(id.group, id.lease));
         let partitions = &mut lease.filter(|lease| id.sequence <= lease.max_sequence)?.partitions;
-        let (index, piece) = partitions.iter_mut().enumerate().find_map(|(index, entry)| {
-            Some((index, entry.1.remove(id.sequence)?.to_piece(id, entry.0)))
-        })?;
+        let (index, piece) = (partitions.iter_mut().enumerate())
+            .filter(|(_, entry)| entry.0.1 == slot)
+            .find_map(|(index, (key, pieces))| {
+                Some((index, pieces.remove(id.sequence)?.to_piece(id, key.0)))
+            })?;
         if partitions[index].1.is_empty() {
             partitions.remove(index);
             if partitions.is_empty() {
                 self.leases.remove(&(id.group, id.lease));
             }
-            self.decrement_partition_count(piece.info.storage_group);
+            self.decrement_lease_count(get_partition(&piece.info));
         }
         Some(piece)
     }
 
-    fn decrement_partition_count(&mut self, storage_group: StorageGroupId) {
-        let entry = self.partition_counts.entry(storage_group).and_modify(|count| *count -= 1);
+    fn decrement_lease_count(&mut self, partition: Partition) {
+        let entry = self.lease_counts.entry(partition).and_modify(|count| *count -= 1);
         if let Entry::Occupied(count) = entry
             && *count.get() == 0
         {
@@ -143,36 +166,47 @@ impl PieceIndex {
         self.leases.iter().map(|(&key, lease)| (key, lease.max_sequence)).collect()
     }
 
-    pub fn list_storage_groups(&self) -> Vec<StorageGroupId> {
-        self.partition_counts.keys().copied().collect()
+    pub fn list_partitions(&self) -> impl Iterator<Item = Partition> {
+        self.lease_counts.keys().copied()
     }
 
-    /// Iterates over the pieces of `storage_group` whose ID is above `after`, in ID order.
+    /// Iterates over one part of each piece of `storage_group` whose ID is above `after`, in ID order.
     pub fn iterate_group(
         &self,
         storage_group: StorageGroupId,
         after: Option<PieceId>,
     ) -> impl Iterator<Item = StoredPiece> {
-        let cursor = after.map(|id| (id, storage_group));
-        self.iterate_partitions(cursor, move |group| group == storage_group)
+        (self.lease_counts.range((storage_group, None)..=(storage_group, Some(u8::MAX))))
+            .map(move |(&partition, _)| self.iterate_partition(partition, after))
+            .kmerge_by(|left, right| left.info.id < right.info.id)
+            .dedup_by(|left, right| left.info.id == right.info.id)
     }
 
-    /// Iterates over all pieces that follow `after`, in a fixed order.
+    /// Iterates over the parts of `partition` whose ID is above `after`, in ID order.
+    pub fn iterate_partition(
+        &self,
+        partition: Partition,
+        after: Option<PieceId>,
+    ) -> impl Iterator<Item = StoredPiece> {
+        self.iterate_partitions(after.map(|id| (id, partition)), move |other| other == partition)
+    }
+
+    /// Iterates over all parts that follow `after`, in a fixed order.
     pub fn iterate_all(&self, after: Option<PieceInfo>) -> impl Iterator<Item = StoredPiece> {
-        self.iterate_partitions(after.map(|info| (info.id, info.storage_group)), |_| true)
+        self.iterate_partitions(after.map(|info| (info.id, get_partition(&info))), |_| true)
     }
 
     fn iterate_partitions(
         &self,
-        after: Option<(PieceId, StorageGroupId)>,
-        is_selected: impl Fn(StorageGroupId) -> bool,
+        after: Option<(PieceId, Partition)>,
+        is_selected: impl Fn(Partition) -> bool,
     ) -> impl Iterator<Item = StoredPiece> {
-        let first_key = after.map(|(id, group)| ((id.group, id.lease), group)).unwrap_or_default();
+        let first_key = after.map(|(id, key)| ((id.group, id.lease), key)).unwrap_or_default();
         let partitions = self.leases.range(first_key.0..).flat_map(|(&lease_key, lease)| {
-            lease.partitions.iter().map(move |(group, pieces)| ((lease_key, *group), pieces))
+            lease.partitions.iter().map(move |(key, pieces)| ((lease_key, *key), pieces))
         });
         let selected = partitions.filter(move |&(key, _)| key >= first_key && is_selected(key.1));
-        selected.flat_map(move |(key @ ((group, lease), storage_group), pieces)| {
+        selected.flat_map(move |(key @ ((group, lease), (storage_group, _)), pieces)| {
             let after = after.filter(|_| key == first_key).map(|(id, _)| id.sequence);
             pieces.iter_after(after).map(move |(sequence, value)| {
                 value.to_piece(PieceId { group, lease, sequence }, storage_group)

@@ -25,6 +25,14 @@ pub struct Piece {
     pub released: ChunkRanges,
 }
 
+/// Identifies a copy or a shard. A store can hold the shards of several slots of one piece.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct PartId {
+    pub piece: PieceId,
+    /// `None` for a copy.
+    pub slot: Option<u8>,
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PieceInfo {
     pub id: PieceId,
@@ -78,6 +86,10 @@ impl Piece {
     ) -> Self {
         let (shard, stripe_checksums, released) = Default::default();
         Self { id, storage_group, checksums, data, shard, stripe_checksums, released }
+    }
+
+    pub fn get_part_id(&self) -> PartId {
+        PartId { piece: self.id, slot: self.shard.map(|shard| shard.slot) }
     }
 
     pub(crate) fn validate(&self) -> Result<()> {
@@ -149,6 +161,10 @@ impl From<PutCause> for WriteCause {
 }
 
 impl PieceInfo {
+    pub fn get_part_id(&self) -> PartId {
+        PartId { piece: self.id, slot: self.shard.map(|shard| shard.slot) }
+    }
+
     pub(crate) fn count_chunks(&self) -> u32 {
         self.length.div_ceil(CHUNK_BYTES as u32)
     }
@@ -161,9 +177,9 @@ impl PieceInfo {
             })
     }
 
-    /// Returns whether `new` describes the same piece. A shard may give way to another slot's, or to
-    /// a copy.
-    pub(crate) fn accepts_replacement(&self, new: &Self) -> bool {
+    /// Returns whether `new` is a part of the same piece. No shard follows a copy, because no
+    /// replicated group becomes coded.
+    pub(crate) fn accepts_part(&self, new: &Self) -> bool {
         let has_same_shape = match (self.shard, new.shard) {
             (Some(shard), Some(new_shard)) => new_shard == Shard { slot: new_shard.slot, ..shard },
             (Some(shard), None) => shard.piece_length == new.length,

@@ -127,9 +127,9 @@ pub(crate) async fn open_span(
     };
     let result = container.disk.health.limit_read(opening).await;
     let catalog = catalog.lock();
-    result
-        .ok()
-        .filter(|_| catalog.is_current(&read.piece) && !catalog.is_corrupt(read.piece.info.id))
+    result.ok().filter(|_| {
+        catalog.is_current(&read.piece) && !catalog.is_corrupt(read.piece.info.get_part_id())
+    })
 }
 
 fn find_container(catalog: &SharedCatalog, read: &SpanRead) -> io::Result<Container> {
@@ -168,7 +168,10 @@ async fn read_file(
             (file, None) => segment::reader::read_chunks(&container, &file, reads).await,
         }
     };
-    container.disk.health.limit_read(read).await
+    match reads[0].source {
+        ReadSource::Cache => container.disk.health.limit_read(read).await,
+        ReadSource::Device => container.disk.health.limit_verification(read).await,
+    }
 }
 
 /// Performs `reads`, which are all in one container.

@@ -1,20 +1,15 @@
-//! Rebuilds the catalog from the containers of all disks.
+//! Adds the containers of one disk to the catalog, which may already serve the other disks.
 
-use std::collections::BTreeMap;
 use std::io;
-use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 
 use futures::{StreamExt, stream};
-use piecelog_proto::disks::DiskStatus;
-use piecelog_runtime::Environment;
 
-use crate::StoreOptions;
 use crate::catalog::{ContainerState, SharedCatalog, count_used_bytes};
 use crate::disk::{ContainerKind, ContainerName, Disk};
-use crate::health::{is_disk_failure, report_slow_opening, report_unusable_disk};
-use crate::index::{ContainerId, Location, StoredPiece};
+use crate::index::{Location, StoredPiece};
 use crate::reader::{ReadSource, read_pieces};
 use crate::segment::recovery::read_segment;
 use crate::volume::layout::Layout;
@@ -24,6 +19,8 @@ use crate::volume::state::Volume;
 
 const MAX_CONCURRENT_CONTAINER_COUNT: usize = 8;
 const MAX_PENDING_PIECE_COUNT: usize = 1 << 20;
+/// Other tasks run after this many insertions into the index.
+const INSERTIONS_PER_STEP: usize = 4096;
 
 /// What the file of a container holds. `Container` describes the sizes.
 #[derive(Default)]
@@ -38,64 +35,24 @@ pub(crate) struct ContainerContent {
     pub has_lost_pieces: bool,
     /// Whether the file must not be written again.
     pub has_failed: bool,
-    /// For a volume, the put number of each of `pieces`.
-    pub put_numbers: Vec<u64>,
     pub layout: Option<Layout>,
     pub open_volume: Option<Volume>,
 }
 
-#[derive(Default)]
-pub(crate) struct RecoveredStore {
-    pub catalog: SharedCatalog,
-    pub disks: Vec<Arc<Disk>>,
-    /// The caller must seal them.
-    pub open_volumes: Vec<OwnedVolume>,
-    pub unusable_disks: Vec<DiskStatus>,
-}
-
-/// After a disk has failed, recovery starts again without it, because its pieces may already have
-/// displaced those of other disks from the index.
-pub(crate) async fn recover_store(
-    environment: &Environment,
-    directories: &[PathBuf],
-    options: &StoreOptions,
-) -> io::Result<RecoveredStore> {
-    let (mut store, mut directories) = (RecoveredStore::default(), directories.to_vec());
-    // The time in microseconds exceeds the put numbers of a disk that is absent now and returns later.
-    let last_put_number = Arc::new(AtomicU64::new(environment.get_unix_ms() * 1000));
-    while let Some(path) = directories.get(store.disks.len()) {
-        let recovery = async {
-            let (disk, names) =
-                Disk::open(environment, path, options.clone(), Arc::clone(&last_put_number))
-                    .await?;
-            store.open_volumes.extend(recover_disk(&disk, names, &store.catalog).await?);
-            io::Result::Ok(disk)
-        };
-        match report_slow_opening(path, recovery).await {
-            Ok(disk) => store.disks.push(disk),
-            Err(error) if directories.len() > 1 && is_disk_failure(&error) => {
-                let directory = directories.remove(store.disks.len());
-                store =
-                    RecoveredStore { unusable_disks: store.unusable_disks, ..Default::default() };
-                store.unusable_disks.push(report_unusable_disk(&directory, &error));
-            }
-            Err(error) => return Err(error),
-        }
-    }
-    Ok(store)
-}
-
-/// Returns the volumes that are open.
-async fn recover_disk(
+/// Returns the volumes that are open, which the caller must seal. `step_count` increases whenever
+/// the disk has completed some reads.
+pub(crate) async fn recover_disk(
     disk: &Arc<Disk>,
     names: Vec<ContainerName>,
     catalog: &SharedCatalog,
+    step_count: &AtomicU64,
 ) -> io::Result<Vec<OwnedVolume>> {
     let reads: Vec<_> = names.iter().map(|&name| read_container(disk, name)).collect();
     let contents = stream::iter(reads).buffered(MAX_CONCURRENT_CONTAINER_COUNT);
     let mut contents = contents.zip(stream::iter(names));
     let mut recovery = Recovery {
         catalog,
+        step_count,
         pieces: Vec::new(),
         corrupt_pieces: Vec::new(),
         open_volumes: Vec::new(),
@@ -103,11 +60,11 @@ async fn recover_disk(
     while let Some((content, name)) = contents.next().await {
         recovery.register_container(disk, name, content?);
         if recovery.pieces.len() >= MAX_PENDING_PIECE_COUNT {
-            recovery.index_pieces().await?;
+            recovery.index_pieces().await;
         }
     }
     drop(contents);
-    recovery.index_pieces().await?;
+    recovery.index_pieces().await;
     disk.measure_free_space(count_used_bytes(catalog, disk)).await?;
     Ok(recovery.open_volumes)
 }
@@ -132,6 +89,7 @@ async fn read_container(disk: &Arc<Disk>, name: ContainerName) -> io::Result<Con
 
 struct Recovery<'a> {
     catalog: &'a SharedCatalog,
+    step_count: &'a AtomicU64,
     /// The pieces of registered containers that are not in the index yet.
     pieces: Vec<StoredPiece>,
     /// The subset of `pieces` that is known to be corrupt.
@@ -162,7 +120,7 @@ impl Recovery<'_> {
         } else {
             container.state = ContainerState::Closed;
         }
-        disk.record_put_number(content.put_numbers.into_iter().max().unwrap_or(0));
+        self.step_count.fetch_add(1, Relaxed);
         let locate_piece = |piece: StoredPiece| StoredPiece {
             location: Location { container: id, ..piece.location },
             ..piece
@@ -172,66 +130,52 @@ impl Recovery<'_> {
     }
 
     /// Indexes the pieces in ID order, which avoids several cache misses for each.
-    async fn index_pieces(&mut self) -> io::Result<()> {
+    async fn index_pieces(&mut self) {
         self.pieces.sort_unstable_by_key(|piece| (piece.info.id, piece.location));
         let mut duplicates = Vec::new();
-        {
-            let mut catalog = self.catalog.lock();
-            for piece in self.pieces.drain(..) {
-                match catalog.index().get(piece.info.id) {
+        for pieces in std::mem::take(&mut self.pieces).chunks(INSERTIONS_PER_STEP) {
+            for &piece in pieces {
+                let mut catalog = self.catalog.lock();
+                match catalog.index().get(piece.info.get_part_id()) {
                     Some(_) => duplicates.push(piece),
                     None => catalog.insert_absent_piece(piece),
                 }
             }
-            self.corrupt_pieces.drain(..).for_each(|piece| catalog.mark_corrupt(&piece));
+            self.step_count.fetch_add(1, Relaxed);
+            tokio::task::yield_now().await;
         }
-        // A second record stems from interrupted cleaning, or from the replacement of a corrupt
-        // one, which may be either, or of another slot's shard. Reading one container at a time
-        // bounds the memory.
+        self.corrupt_pieces.drain(..).for_each(|piece| self.catalog.lock().mark_corrupt(&piece));
+        // Reading one container at a time bounds the memory.
         duplicates.sort_unstable_by_key(|piece| piece.location);
-        let mut put_numbers = PutNumbers::default();
         for pieces in
             duplicates.chunk_by(|left, right| left.location.container == right.location.container)
         {
-            for (result, piece) in
-                read_pieces(self.catalog, pieces, ReadSource::Device).await.iter().zip(pieces)
+            self.resolve_duplicates(pieces).await;
+            self.step_count.fetch_add(1, Relaxed);
+        }
+    }
+
+    /// A second record of a part stems from interrupted cleaning, from repair, or from a disk that
+    /// has returned. The index keeps a record that is valid, and of those the one with more chunks.
+    async fn resolve_duplicates(&self, duplicates: &[StoredPiece]) {
+        let find_indexed = |piece: &StoredPiece| {
+            Some((*piece, self.catalog.lock().index().get(piece.info.get_part_id())?))
+        };
+        let (duplicates, indexed): (Vec<_>, Vec<_>) =
+            duplicates.iter().filter_map(find_indexed).unzip();
+        let measure_valid_bytes = async |pieces| {
+            let results = read_pieces(self.catalog, pieces, ReadSource::Device).await.into_iter();
+            Vec::from_iter(results.map(|result| Some(result.ok()?.count_retained_bytes())))
+        };
+        let byte_counts = measure_valid_bytes(&duplicates).await;
+        let indexed_byte_counts = measure_valid_bytes(&indexed).await;
+        for (index, &piece) in duplicates.iter().enumerate() {
+            let mut catalog = self.catalog.lock();
+            if byte_counts[index] > indexed_byte_counts[index]
+                && catalog.is_current(&indexed[index])
             {
-                let indexed =
-                    self.catalog.lock().index().get(piece.info.id).expect("it is a duplicate");
-                let is_preferred = if indexed.info.shard.or(piece.info.shard).is_none() {
-                    result.is_ok()
-                } else {
-                    put_numbers.read(self.catalog, piece).await?
-                        > put_numbers.read(self.catalog, &indexed).await?
-                };
-                if is_preferred {
-                    self.catalog.lock().insert_piece(*piece);
-                }
+                catalog.insert_piece(piece);
             }
         }
-        Ok(())
-    }
-}
-
-/// The put numbers of the containers that hold conflicting shards, by row offset.
-#[derive(Default)]
-struct PutNumbers(BTreeMap<ContainerId, BTreeMap<u32, u64>>);
-
-impl PutNumbers {
-    /// No shard replaces a copy, so a copy counts as the last put.
-    async fn read(&mut self, catalog: &SharedCatalog, piece: &StoredPiece) -> io::Result<u64> {
-        if piece.info.shard.is_none() {
-            return Ok(u64::MAX);
-        }
-        let Location { container: id, offset } = piece.location;
-        let numbers = self.0.entry(id).or_default();
-        if numbers.is_empty() {
-            let container = catalog.lock().containers[&id].clone();
-            let content = read_container(&container.disk, container.name).await?;
-            numbers.extend(
-                content.pieces.iter().map(|piece| piece.location.offset).zip(content.put_numbers),
-            );
-        }
-        Ok(numbers.get(&offset).copied().unwrap_or(0))
     }
 }

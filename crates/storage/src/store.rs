@@ -3,11 +3,11 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::ops::Range;
-use std::path::PathBuf;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::future::{try_join, try_join_all};
+use itertools::Itertools;
 use parking_lot::MutexGuard;
 use piecelog_proto::checksum::{CHUNK_BYTES, compute_checksum};
 use piecelog_proto::disks::{DiskStatus, WriteCause};
@@ -20,21 +20,22 @@ use piecelog_runtime::{DataSource, Environment, Task};
 use tokio::time::Instant;
 
 use crate::catalog::{
-    ContainerState, ITEMS_PER_LOCK, SharedCatalog, count_used_bytes, list_containers,
+    Catalog, ContainerState, ITEMS_PER_LOCK, SharedCatalog, count_used_bytes, list_containers,
 };
-use crate::cleaner::Cleaner;
 use crate::disk::Disk;
-use crate::health::monitor_disk;
-use crate::index::StoredPiece;
+use crate::disk_set::DiskSet;
 use crate::reader::{ReadError, ReadSource, SpanRead, open_span, read_pieces, read_spans};
-use crate::recovery::{RecoveredStore, recover_store};
-use crate::space_manager::SpaceManager;
-use crate::verification::{monitor_containers, verify_piece};
-use crate::writer::Writers;
-use crate::{Piece, PieceError, PieceInfo, PutCause, StoreOptions, VerifiedChunks};
+use crate::verification::verify_piece;
+use crate::{
+    PartId, Partition, Piece, PieceError, PieceInfo, PutCause, StoreDirectory, StoreOptions,
+    VerifiedChunks,
+};
 
-/// A span of a copy (`None`), or of the shard of a slot. If the store has another slot, it is not found.
+/// A span of a copy (`None`), or of the shard of a slot.
 pub type SlotFragment = (Fragment, Option<u8>);
+
+/// The status of a fragment, and its data.
+pub type OpenedFragment = (FragmentStatus, Vec<DataSource>);
 
 /// Totals over all disks. The cumulative counts start when the store is opened.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -59,57 +60,28 @@ pub struct StoreStatistics {
 /// Dropping the store stops its tasks, and drops the completions of unfinished puts.
 pub struct PieceStore {
     catalog: SharedCatalog,
-    disks: Vec<Arc<Disk>>,
-    writers: Writers,
-    /// The disks that could not be opened.
-    unusable_disks: Vec<DiskStatus>,
+    disks: Arc<DiskSet>,
     start_time: Instant,
     _tasks: Vec<Task>,
 }
 
 impl PieceStore {
-    /// Opens or creates a store with one of `directories` on each disk. It leaves out the disks that
-    /// fail, unless all do.
+    /// Opens or creates a store with one of `directories` on each disk. It returns without the disks
+    /// that fail or hang, unless all do. A disk that stops hanging joins the running store.
     pub async fn open(
         environment: &Environment,
-        directories: &[PathBuf],
+        directories: impl IntoIterator<Item: Into<StoreDirectory>>,
         options: StoreOptions,
     ) -> io::Result<Self> {
-        let RecoveredStore { catalog, disks, open_volumes, unusable_disks } =
-            recover_store(environment, directories, &options).await?;
-        let mut tasks = Vec::from_iter(
-            open_volumes.into_iter().map(|volume| environment.spawn_computation(volume.seal())),
-        );
-        let writers = Writers::start(&disks, &catalog);
-        for disk in &disks {
-            let cleaner = Cleaner::new(disk.clone(), catalog.clone(), writers.create_move_gate());
-            tasks.push(environment.spawn_computation(cleaner.run()));
-            tasks.push(
-                environment
-                    .spawn_computation(SpaceManager::new(disk.clone(), catalog.clone()).run()),
-            );
-            tasks.push(
-                environment.spawn_computation(monitor_containers(disk.clone(), catalog.clone())),
-            );
-            tasks.push(environment.spawn(monitor_disk(
-                disk.clone(),
-                disks.clone(),
-                catalog.clone(),
-            )));
-        }
-        Ok(Self {
-            catalog,
-            disks,
-            writers,
-            unusable_disks,
-            start_time: Instant::now(),
-            _tasks: tasks,
-        })
+        let directories = directories.into_iter().map(Into::into).collect();
+        let (disks, tasks) = DiskSet::open(environment, directories, options).await?;
+        let catalog = disks.catalog.clone();
+        Ok(Self { catalog, disks, start_time: Instant::now(), _tasks: tasks })
     }
 
     /// Stores a piece, and calls `completion`, possibly before it returns. Success means that the
-    /// piece is durable and visible. Repeating a put replaces a copy that is known to be corrupt,
-    /// and a shard replaces that of another slot.
+    /// piece is durable and visible. Repeating a put replaces a part that is known to be corrupt,
+    /// and a copy replaces the shards of its piece.
     ///
     /// The errors are `Corruption` if the data does not match the checksums, `InvalidArgument` if
     /// the ID is known with other content, `NoSpace`, `Overloaded`, and `Interrupted` after an I/O
@@ -120,7 +92,7 @@ impl PieceStore {
         cause: PutCause,
         completion: impl FnOnce(Result<(), RpcError>) + Send + 'static,
     ) {
-        self.writers.submit_put(piece, cause, Box::new(completion));
+        self.disks.writers.submit_put(piece, cause, Box::new(completion));
     }
 
     /// Performs [`Self::submit_put`] and waits for its result.
@@ -132,7 +104,7 @@ impl PieceStore {
 
     /// Resolves when every put that was submitted before this call has completed.
     pub fn flush(&self) -> impl Future<Output = ()> + use<> {
-        self.writers.flush()
+        self.disks.writers.flush()
     }
 
     /// Returns the status of each fragment, and the data of those that were found. It fails with
@@ -181,16 +153,24 @@ impl PieceStore {
         &self,
         fragments: &[SlotFragment],
         min_length: u32,
-    ) -> Result<(Vec<FragmentStatus>, Vec<DataSource>), RpcError> {
+    ) -> Result<Vec<OpenedFragment>, RpcError> {
         let is_large = |(fragment, _): &SlotFragment| fragment.length >= min_length;
         let (large, small): (Vec<_>, Vec<_>) = fragments.iter().copied().partition(is_large);
         let large = try_join_all(large.into_iter().map(|fragment| self.open_fragment(fragment)));
         let (large, small) = try_join(large, self.read_fragments(&small)).await?;
         let (mut large, mut small) = (large.into_iter(), attach_buffers(small));
-        let (statuses, sources): (_, Vec<_>) = (fragments.iter())
-            .filter_map(|fragment| if is_large(fragment) { large.next() } else { small.next() })
-            .unzip();
-        Ok((statuses, sources.into_iter().flatten().collect()))
+        let take_result = |fragment| if is_large(fragment) { large.next() } else { small.next() };
+        Ok(fragments.iter().filter_map(take_result).collect())
+    }
+
+    /// Divides the indexes of `pieces` by the file that has the first part of each piece.
+    pub fn group_by_file(&self, pieces: impl IntoIterator<Item = PieceId>) -> Vec<Vec<usize>> {
+        let mut files = BTreeMap::<_, Vec<_>>::new();
+        for (index, id) in pieces.into_iter().enumerate() {
+            let part = self.catalog.lock().index().list_parts(id).next();
+            files.entry(part.map(|part| part.location.container)).or_default().push(index);
+        }
+        files.into_values().collect()
     }
 
     async fn open_fragment(&self, fragment: SlotFragment) -> Result<OpenedFragment, RpcError> {
@@ -207,9 +187,8 @@ impl PieceStore {
 
     fn locate_fragment(&self, (fragment, slot): SlotFragment) -> Result<Option<SpanRead>> {
         let Fragment { piece: id, offset, length } = fragment;
-        let has_slot = |piece: &StoredPiece| piece.info.shard.map(|shard| shard.slot) == slot;
         let catalog = self.catalog.lock();
-        let Some(piece) = catalog.index().get(id).filter(has_slot) else {
+        let Some(piece) = catalog.index().get(PartId { piece: id, slot }) else {
             return Ok(None);
         };
         match offset.checked_add(length) {
@@ -227,13 +206,21 @@ impl PieceStore {
 
     /// Reads and verifies a whole piece, for repair. The page cache may supply one that is corrupt on
     /// the device, so only [`Self::verify_piece`] can show that an earlier error was transient.
-    pub async fn read_piece(&self, id: PieceId) -> Result<Piece, PieceError> {
+    pub async fn read_piece(&self, id: PartId) -> Result<Piece, PieceError> {
         loop {
             let stored_piece = self.catalog.lock().index().get(id).ok_or(PieceError::NotFound)?;
             match read_pieces(&self.catalog, &[stored_piece], ReadSource::Cache).await.remove(0) {
                 Ok(piece) => {
-                    if self.catalog.lock().is_corrupt(id) {
-                        self.verify_piece(id, self.start_time).await.ok();
+                    let disk = {
+                        let catalog = self.catalog.lock();
+                        let is_corrupt =
+                            catalog.is_corrupt(id) && catalog.is_current(&stored_piece);
+                        is_corrupt.then(|| catalog.get_disk(&stored_piece).clone())
+                    };
+                    if let Some(disk) = disk {
+                        let verification =
+                            async { Ok(self.verify_piece(id, self.start_time).await) };
+                        disk.health.limit_read(verification).await.ok();
                     }
                     return Ok(piece);
                 }
@@ -245,12 +232,12 @@ impl PieceStore {
 
     /// Reads a whole piece from the device, and fails unless a restart would find it. The metadata of
     /// its file is verified too, unless that has happened since `min_time`.
-    pub async fn verify_piece(&self, id: PieceId, min_time: Instant) -> Result<Piece, PieceError> {
+    pub async fn verify_piece(&self, id: PartId, min_time: Instant) -> Result<Piece, PieceError> {
         verify_piece(&self.catalog, id, min_time).await
     }
 
     /// Like [`Self::verify_piece`], as background work of the piece's disk.
-    pub async fn scrub_piece(&self, id: PieceId, min_time: Instant) -> Result<Piece, PieceError> {
+    pub async fn scrub_piece(&self, id: PartId, min_time: Instant) -> Result<Piece, PieceError> {
         let disk = {
             let catalog = self.catalog.lock();
             catalog.get_disk(&catalog.index().get(id).ok_or(PieceError::NotFound)?).clone()
@@ -263,7 +250,7 @@ impl PieceStore {
     /// `NotFound` if one of them is released.
     pub async fn read_chunks(
         &self,
-        id: PieceId,
+        id: PartId,
         chunks: Range<u32>,
     ) -> Result<VerifiedChunks, PieceError> {
         loop {
@@ -292,27 +279,50 @@ impl PieceStore {
         self.catalog.lock().release_chunks(id, chunks);
     }
 
-    pub fn get_piece_info(&self, id: PieceId) -> Option<PieceInfo> {
+    pub fn get_part_info(&self, id: PartId) -> Option<PieceInfo> {
         self.catalog.lock().index().get(id).map(|piece| piece.info)
+    }
+
+    /// Returns the stored parts of the piece `id`.
+    pub fn list_parts(&self, id: PieceId) -> Vec<PieceInfo> {
+        self.catalog.lock().index().list_parts(id).map(|part| part.info).collect()
+    }
+
+    /// Returns whether the part `id` is stored, and is not known to be corrupt.
+    pub fn has_valid_part(&self, id: PartId) -> bool {
+        let catalog = self.catalog.lock();
+        catalog.index().get(id).is_some() && !catalog.is_corrupt(id)
     }
 
     pub fn is_on_failed_disk(&self, id: PieceId) -> bool {
         let catalog = self.catalog.lock();
-        catalog.index().get(id).is_some_and(|piece| catalog.get_disk(&piece).health.has_failed())
+        catalog.index().list_parts(id).any(|part| catalog.get_disk(&part).health.has_failed())
     }
 
-    /// Deletes pieces without any I/O. They may reappear after a restart.
+    /// Deletes all parts of the pieces `ids` without any I/O. They may reappear after a restart.
     pub fn delete_pieces(&self, ids: impl IntoIterator<Item = PieceId>) {
-        let ids: Vec<_> = ids.into_iter().collect();
-        for ids in ids.chunks(ITEMS_PER_LOCK) {
+        self.update_catalog(ids, Catalog::remove_piece);
+    }
+
+    /// Like [`Self::delete_pieces`], for single parts.
+    pub fn delete_parts(&self, ids: impl IntoIterator<Item = PartId>) {
+        self.update_catalog(ids, Catalog::remove_part);
+    }
+
+    fn update_catalog<T: Copy>(
+        &self,
+        items: impl IntoIterator<Item = T>,
+        update: fn(&mut Catalog, T),
+    ) {
+        for items in Vec::from_iter(items).chunks(ITEMS_PER_LOCK) {
             let mut catalog = self.catalog.lock();
-            ids.iter().for_each(|&id| catalog.remove_piece(id));
+            items.iter().for_each(|&item| update(&mut catalog, item));
             MutexGuard::unlock_fair(catalog);
         }
     }
 
-    /// Returns the first `max_count` pieces of `storage_group` whose ID is above `after`, in ID
-    /// order. Corrupt pieces are included.
+    /// Returns one part of each of the first `max_count` pieces of `storage_group` whose ID is above
+    /// `after`, in ID order. Corrupt parts are included.
     pub fn list_pieces(
         &self,
         storage_group: StorageGroupId,
@@ -324,6 +334,23 @@ impl PieceStore {
         pieces.take(max_count).map(|piece| piece.info).collect()
     }
 
+    /// Like [`Self::list_pieces`], for the pieces that have a part in `partition`.
+    pub fn list_partition(
+        &self,
+        partition: Partition,
+        after: Option<PieceId>,
+        max_count: usize,
+    ) -> Vec<PieceId> {
+        let catalog = self.catalog.lock();
+        let parts = catalog.index().iterate_partition(partition, after);
+        parts.take(max_count).map(|part| part.info.id).collect()
+    }
+
+    /// Returns the partitions that have a part in this store, in ascending order.
+    pub fn list_partitions(&self) -> Vec<Partition> {
+        self.catalog.lock().index().list_partitions().collect()
+    }
+
     /// Returns the highest sequence that each lease with a piece has stored.
     pub fn list_max_sequences(&self) -> BTreeMap<(GroupId, LeaseId), Sequence> {
         self.catalog.lock().index().list_max_sequences()
@@ -331,7 +358,7 @@ impl PieceStore {
 
     /// Returns the storage groups that have a piece in this store, in ID order.
     pub fn list_storage_groups(&self) -> Vec<StorageGroupId> {
-        self.catalog.lock().index().list_storage_groups()
+        self.catalog.lock().index().list_partitions().map(|key| key.0).dedup().collect()
     }
 
     /// Returns the space of the pieces of each storage group that has any.
@@ -363,18 +390,36 @@ impl PieceStore {
         }
     }
 
+    /// Returns the directories of the disks that have belonged to the store, and are not open. Their
+    /// pieces are missing from all listings.
+    pub fn list_absent_disks(&self) -> Vec<String> {
+        self.disks.list_absent_disks()
+    }
+
+    /// Durably ends the absence of all absent disks. One that returns later still joins the store.
+    pub async fn forget_absent_disks(&self) {
+        self.disks.forget_absent_disks().await;
+    }
+
+    /// Increases when a disk has joined the store, and all of its pieces are listed.
+    pub fn count_open_disks(&self) -> usize {
+        self.disks.list_open_disks().len()
+    }
+
     /// Returns since when every disk has been failed.
     pub fn get_failure_time(&self) -> Option<Instant> {
-        let times = self.disks.iter().map(|disk| disk.health.get_failure_time());
+        let disks = self.disks.list_open_disks();
+        let times = disks.iter().map(|disk| disk.health.get_failure_time());
         times.collect::<Option<Vec<_>>>()?.into_iter().max()
     }
 
     pub fn list_disks(&self) -> Vec<DiskStatus> {
-        self.disks.iter().map(|disk| disk.get_status()).chain(self.unusable_disks.clone()).collect()
+        self.disks.list_statuses()
     }
 
     pub fn get_statistics(&self) -> StoreStatistics {
-        let sum = |get_value: &dyn Fn(&Arc<Disk>) -> u64| self.disks.iter().map(get_value).sum();
+        let disks = self.disks.list_open_disks();
+        let sum = |get_value: &dyn Fn(&Arc<Disk>) -> u64| disks.iter().map(get_value).sum();
         let used_bytes = sum(&|disk| count_used_bytes(&self.catalog, disk));
         let free_bytes = sum(&|disk| {
             let containers = list_containers(&self.catalog, disk);
@@ -405,8 +450,6 @@ impl PieceStore {
         }
     }
 }
-
-type OpenedFragment = (FragmentStatus, Vec<DataSource>);
 
 /// Pairs each status of [`PieceStore::read_fragments`] with its data.
 fn attach_buffers(

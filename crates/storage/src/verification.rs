@@ -8,7 +8,6 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use piecelog_proto::PieceId;
 use rustc_hash::FxHashSet;
 use tokio::time::{Instant, sleep};
 
@@ -19,7 +18,7 @@ use crate::index::ContainerId;
 use crate::reader::{ReadError, ReadSource, read_pieces};
 use crate::segment::recovery::verify_segment;
 use crate::volume::recovery::VolumeLoader;
-use crate::{Piece, PieceError};
+use crate::{PartId, Piece, PieceError};
 
 /// The interval at which a disk's directory is compared with the catalog.
 const LISTING_INTERVAL: Duration = Duration::from_secs(10);
@@ -27,7 +26,7 @@ const LISTING_INTERVAL: Duration = Duration::from_secs(10);
 /// See [`crate::PieceStore::verify_piece`].
 pub(crate) async fn verify_piece(
     catalog: &SharedCatalog,
-    id: PieceId,
+    id: PartId,
     min_time: Instant,
 ) -> Result<Piece, PieceError> {
     loop {
@@ -84,7 +83,7 @@ async fn verify_container(
             None => verify_segment(disk, sequence, container.record_end_offset).await,
         }
     };
-    match disk.health.limit_read(verification).await {
+    match disk.health.limit_verification(verification).await {
         Err(error) if error.kind() == io::ErrorKind::InvalidData => {
             let mut catalog = catalog.lock();
             let current = catalog.containers.get(&id);

@@ -6,7 +6,7 @@ use std::time::Duration;
 use std::{io, iter};
 
 use parking_lot::Mutex;
-use piecelog_proto::{PieceId, RpcError, format_error};
+use piecelog_proto::{RpcError, format_error};
 use piecelog_runtime::Task;
 use rustc_hash::FxHashMap;
 use tokio::sync::{mpsc, oneshot};
@@ -18,8 +18,7 @@ use crate::appender::{
 };
 use crate::catalog::SharedCatalog;
 use crate::disk::{Disk, is_out_of_resources, is_out_of_space};
-use crate::index::StoredPiece;
-use crate::piece::{Piece, PieceInfo, PutCause};
+use crate::piece::{PartId, Piece, PieceInfo, PutCause};
 use crate::segment::appender::SpareSegment;
 use crate::segment::record::compute_stored_bytes;
 
@@ -69,59 +68,49 @@ struct Queue {
 struct Admission {
     queues: Vec<Queue>,
     /// The pieces in the queues, each with its number of puts.
-    pending_pieces: FxHashMap<PieceId, (PieceInfo, u32)>,
+    pending_pieces: FxHashMap<PartId, (PieceInfo, u32)>,
 }
 
 /// The writers of all disks.
 pub(crate) struct Writers {
     admission: Arc<Mutex<Admission>>,
     catalog: SharedCatalog,
-    _tasks: Vec<Task>,
 }
 
 impl Writers {
-    pub fn start(disks: &[Arc<Disk>], catalog: &SharedCatalog) -> Self {
-        let admission = Arc::<Mutex<Admission>>::default();
-        let mut tasks = Vec::new();
-        for disk in disks {
-            let spare_segment = Some(SpareSegment::default());
-            let overflow_kinds =
-                iter::repeat_n(QueueKind::Overflow, disk.options.overflow_writer_count);
-            let kinds = [
-                QueueKind::SmallPieces,
-                QueueKind::MediumPieces,
-                QueueKind::LargePieces,
-                QueueKind::Background,
-            ];
-            for kind in kinds.into_iter().chain(overflow_kinds) {
-                let priority = if kind == QueueKind::Background {
-                    Priority::Background
-                } else {
-                    Priority::Foreground
-                };
-                let (sender, receiver) = mpsc::unbounded_channel();
-                admission.lock().queues.push(Queue {
-                    disk: disk.clone(),
-                    kind,
-                    sender,
-                    queued_bytes: 0,
-                    failure_time: None,
-                });
-                let writer = Writer {
-                    queue_index: tasks.len(),
-                    admission: admission.clone(),
-                    catalog: catalog.clone(),
-                    appender: Appender::new(
-                        disk.clone(),
-                        catalog.clone(),
-                        priority,
-                        spare_segment.clone(),
-                    ),
-                };
-                tasks.push(disk.environment.spawn(writer.run(receiver)));
-            }
-        }
-        Self { admission, catalog: catalog.clone(), _tasks: tasks }
+    pub fn new(catalog: SharedCatalog) -> Self {
+        Self { admission: Arc::default(), catalog }
+    }
+
+    /// Starts the writers of `disk`, which run until the result is dropped.
+    pub fn add_disk(&self, disk: &Arc<Disk>) -> Vec<Task> {
+        let spare_segment = Some(SpareSegment::default());
+        let overflow_kinds =
+            iter::repeat_n(QueueKind::Overflow, disk.options.overflow_writer_count);
+        let kinds = [
+            QueueKind::SmallPieces,
+            QueueKind::MediumPieces,
+            QueueKind::LargePieces,
+            QueueKind::Background,
+        ];
+        let mut admission = self.admission.lock();
+        let start_writer = |kind| {
+            let priority = match kind {
+                QueueKind::Background => Priority::Background,
+                _ => Priority::Foreground,
+            };
+            let (sender, receiver) = mpsc::unbounded_channel();
+            let (queue_index, catalog) = (admission.queues.len(), self.catalog.clone());
+            let queue =
+                Queue { disk: disk.clone(), kind, sender, queued_bytes: 0, failure_time: None };
+            admission.queues.push(queue);
+            let appender =
+                Appender::new(disk.clone(), catalog.clone(), priority, spare_segment.clone());
+            let writer =
+                Writer { queue_index, admission: self.admission.clone(), catalog, appender };
+            disk.environment.spawn(writer.run(receiver))
+        };
+        kinds.into_iter().chain(overflow_kinds).map(start_writer).collect()
     }
 
     pub fn submit_put(&self, piece: Piece, cause: PutCause, completion: Completion) {
@@ -138,10 +127,6 @@ impl Writers {
         }
     }
 
-    pub fn create_move_gate(&self) -> MoveGate {
-        MoveGate { admission: self.admission.clone(), catalog: self.catalog.clone() }
-    }
-
     pub fn flush(&self) -> impl Future<Output = ()> + use<> {
         let send_barrier = |queue: &Queue| {
             let (sender, receiver) = oneshot::channel();
@@ -150,34 +135,6 @@ impl Writers {
         };
         let receivers: Vec<_> = self.admission.lock().queues.iter().map(send_barrier).collect();
         async move { drop(futures::future::join_all(receivers).await) }
-    }
-}
-
-/// Makes a piece that the cleaner moves count as a pending put. The shard of another slot is then
-/// written either before the move is refused or after it ends, and so has the higher put number.
-pub(crate) struct MoveGate {
-    admission: Arc<Mutex<Admission>>,
-    catalog: SharedCatalog,
-}
-
-/// Ends a move when it is dropped.
-pub(crate) struct MovePermit<'a>(&'a MoveGate, PieceId);
-
-impl MoveGate {
-    /// Returns `None` if `piece` has been deleted or replaced, or is being replaced.
-    pub fn begin_move(&self, piece: &StoredPiece) -> Option<MovePermit<'_>> {
-        let (mut admission, id) = (self.admission.lock(), piece.info.id);
-        if admission.pending_pieces.contains_key(&id) || !self.catalog.lock().is_current(piece) {
-            return None;
-        }
-        admission.pending_pieces.insert(id, (piece.info, 1));
-        Some(MovePermit(self, id))
-    }
-}
-
-impl Drop for MovePermit<'_> {
-    fn drop(&mut self) {
-        self.0.admission.lock().remove_pending_put(self.1);
     }
 }
 
@@ -190,33 +147,29 @@ impl Admission {
         cause: PutCause,
         catalog: &SharedCatalog,
     ) -> Result<Option<mpsc::UnboundedSender<Job>>, RpcError> {
-        let id = info.id;
-        let (stored_info, needs_replacement) = {
+        let id = info.get_part_id();
+        {
             let catalog = catalog.lock();
-            let stored = catalog.index().get(id);
-            // Only repair restores released chunks. A late upload would restore dead ones.
-            let restores_chunks =
-                stored.filter(|_| cause == PutCause::Repair).is_some_and(|stored| {
+            let stored_infos = catalog.index().list_parts(id.piece).map(|part| part.info);
+            let mut known_infos = stored_infos.chain(self.pending_pieces.get(&id).map(|put| put.0));
+            if !known_infos.all(|known_info| known_info.accepts_part(&info)) {
+                return Err(format_error!(
+                    InvalidArgument,
+                    "piece {} already exists with different checksums or in another storage group",
+                    id.piece
+                )
+                .into());
+            }
+            if let Some(stored) = catalog.index().get(id) {
+                // Only repair restores released chunks. A late upload would restore dead ones.
+                let restores_chunks = cause == PutCause::Repair && {
                     let released = catalog.list_released(&stored, 0..stored.info.count_chunks());
                     released != piece.released && released.union(&piece.released) == released
-                });
-            (stored.map(|piece| piece.info), catalog.is_corrupt(id) || restores_chunks)
-        };
-        let known_info = stored_info.or_else(|| Some(self.pending_pieces.get(&id)?.0));
-        if known_info.is_some_and(|known_info| !known_info.accepts_replacement(&info)) {
-            return Err(format_error!(
-                InvalidArgument,
-                "piece {id} already exists with different checksums or in another storage group"
-            )
-            .into());
-        }
-        let has_same_slot = |other: &PieceInfo| other.shard == info.shard;
-        if self.pending_pieces.get(&id).is_some_and(|(pending, _)| !has_same_slot(pending)) {
-            // Two writers could complete the shards of two slots in either order.
-            return Err(RpcError::Overloaded);
-        }
-        if stored_info.as_ref().is_some_and(has_same_slot) && !needs_replacement {
-            return Ok(None);
+                };
+                if !catalog.is_corrupt(id) && !restores_chunks {
+                    return Ok(None);
+                }
+            }
         }
         let stored_bytes = compute_stored_bytes(info.length);
         let queue = select_queue(&mut self.queues, piece, cause)?;
@@ -228,10 +181,7 @@ impl Admission {
 
     fn release_piece(&mut self, queue_index: usize, piece: &Piece) {
         self.queues[queue_index].queued_bytes -= compute_stored_bytes(piece.data.len() as u32);
-        self.remove_pending_put(piece.id);
-    }
-
-    fn remove_pending_put(&mut self, id: PieceId) {
+        let id = piece.get_part_id();
         let (info, put_count) = self.pending_pieces.remove(&id).expect("it was admitted");
         if put_count > 1 {
             self.pending_pieces.insert(id, (info, put_count - 1));
@@ -351,7 +301,11 @@ impl Writer {
     async fn commit_batch(&mut self, pieces: &[Piece]) -> io::Result<usize> {
         let stored_pieces = self.appender.append_batch(pieces, Destination::Volumes).await?;
         let mut catalog = self.catalog.lock();
-        stored_pieces.iter().for_each(|&piece| catalog.insert_piece(piece));
+        for (stored, piece) in stored_pieces.iter().zip(pieces) {
+            let (actual, expected) = (stored.info.get_part_id(), piece.get_part_id());
+            assert_eq!(actual, expected, "a put is acknowledged only for a synced record (I7)");
+            catalog.insert_piece(*stored);
+        }
         Ok(stored_pieces.len())
     }
 
@@ -379,6 +333,7 @@ impl Writer {
 
 #[cfg(test)]
 mod tests {
+    use piecelog_proto::PieceId;
     use piecelog_proto::shard::Shard;
 
     use super::*;

@@ -15,9 +15,7 @@ use piecelog_proto::file_listing::ListStoredPieces;
 use piecelog_proto::membership::GetMapUpdate;
 use piecelog_proto::plan::PieceLocation;
 use piecelog_proto::reclamation::{GetPieceStates, ListLiveChunks, ListLivePieces, PieceState};
-use piecelog_proto::repair::{
-    CopyStatus, MAX_PIECES_PER_READ, RestoreChunks, VerifyParts, VerifyPieces,
-};
+use piecelog_proto::repair::{CopyStatus, MAX_PIECES_PER_READ, RestoreChunks, VerifyParts};
 use piecelog_proto::shard::ChunkRanges;
 use piecelog_proto::storage::GetStorageStatus;
 use piecelog_proto::{FileKey, GroupId, NodeId, PieceId, Request, Result, StorageGroupId};
@@ -213,7 +211,9 @@ impl Verifier {
     }
 
     pub async fn is_node_full(&self, node: NodeId) -> bool {
-        self.call_node(node, &GetStorageStatus).await.is_some_and(|status| status.is_full())
+        self.call_reachable_node(node, &GetStorageStatus)
+            .await
+            .is_some_and(|status| status.is_full())
     }
 
     /// Returns the status and the released chunks of each of `pieces`, until the node stops answering.
@@ -238,12 +238,9 @@ impl Verifier {
         node: NodeId,
         pieces: Vec<PieceId>,
     ) -> Option<Vec<(CopyStatus, ChunkRanges)>> {
-        if self.router.get_map().has_format_version(3) {
-            let max_metadata_age_ms = self.start_time.elapsed().as_millis() as u32;
-            return self.call_busy_node(node, &VerifyParts { pieces, max_metadata_age_ms }).await;
-        }
-        let statuses = self.call_busy_node(node, &VerifyPieces { pieces }).await?;
-        Some(statuses.into_iter().map(|status| (status, ChunkRanges::default())).collect())
+        let max_metadata_age_ms = self.start_time.elapsed().as_millis() as u32;
+        let request = VerifyParts { pieces, max_metadata_age_ms, is_throttled: false };
+        self.call_busy_node(node, &request).await
     }
 
     /// Asks every replica, because a storage node deletes a piece on the word of any one.
@@ -255,7 +252,8 @@ impl Verifier {
         };
         let map = self.router.get_map();
         let replicas = map.raft_groups[&request.group].iter();
-        let answers = join_all(replicas.map(|&replica| self.call_node(replica, &request))).await;
+        let answers =
+            join_all(replicas.map(|&replica| self.call_reachable_node(replica, &request))).await;
         (answers.into_iter().flatten().flat_map(|states| pieces.iter().zip(states)))
             .filter_map(|(&piece, state)| (state == PieceState::Dead).then_some(piece))
             .collect()
@@ -288,7 +286,7 @@ impl Verifier {
         let wait_until_unreachable = async {
             loop {
                 tokio::time::sleep(PROBE_INTERVAL).await;
-                self.call_node(node, &GetMapUpdate { known_version: u64::MAX }).await?;
+                self.call_reachable_node(node, &GetMapUpdate { known_version: u64::MAX }).await?;
             }
         };
         tokio::select! {
@@ -298,7 +296,11 @@ impl Verifier {
         }
     }
 
-    async fn call_node<R: Request>(&self, node: NodeId, request: &R) -> Option<R::Response> {
+    async fn call_reachable_node<R: Request>(
+        &self,
+        node: NodeId,
+        request: &R,
+    ) -> Option<R::Response> {
         self.call_with_timeout(node, request, NODE_TIMEOUT).await
     }
 

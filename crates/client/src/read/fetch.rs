@@ -14,7 +14,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use piecelog_proto::cluster::ClusterMap;
-use piecelog_proto::storage::{FetchParts, FetchUnverified, FragmentStatus, PartKind};
+use piecelog_proto::storage::{FetchParts, FragmentStatus};
 use piecelog_proto::{ErrorKind, Result, RpcError, format_error};
 use piecelog_rpc::{Payload, poll_first_ready};
 use tokio::time::Instant;
@@ -125,7 +125,6 @@ impl Fetch<'_> {
         }
     }
 
-    /// Asks for copies with the method that nodes know even before the upgrade step.
     fn start_call(&self, batch: &Batch, deadline: Instant) -> BoxFuture<'static, Response> {
         let endpoint = self.map.get_endpoint(batch.node).expect("the holder is in the map");
         let (pool, parts) = (self.session.router.pool(), self.planner.list_requests(batch));
@@ -134,14 +133,8 @@ impl Fetch<'_> {
         } else {
             self.session.options.min_zero_copy_bytes
         };
-        if parts.iter().all(|&(_, kind)| kind == PartKind::Copy) {
-            let fragments = parts.into_iter().map(|(fragment, _)| fragment).collect();
-            let request = FetchUnverified { fragments, min_length };
-            pool.call_with_payload(&endpoint, &request, Payload::default(), deadline).boxed()
-        } else {
-            let request = FetchParts { parts, min_length };
-            pool.call_with_payload(&endpoint, &request, Payload::default(), deadline).boxed()
-        }
+        let request = FetchParts { parts, min_length };
+        pool.call_with_payload(&endpoint, &request, Payload::default(), deadline).boxed()
     }
 
     fn handle_response(&mut self, request_index: usize, response: Response) -> Result<()> {

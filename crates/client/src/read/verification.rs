@@ -10,6 +10,8 @@ use piecelog_proto::storage::{Fragment, FragmentStatus, PartKind, StripeHeader};
 pub(super) enum FragmentError {
     NotFound,
     Corrupt,
+    /// The node has not finished the read.
+    Delayed,
     /// Data that the node did not verify is wrong. The node may merely have moved the piece.
     Mismatch,
 }
@@ -28,7 +30,7 @@ pub(super) fn take_part(
     payload: &mut Bytes,
 ) -> Result<Part, FragmentError> {
     let data = take_fragment(request, &status, payload)?;
-    match (status, kind == PartKind::Stripes) {
+    match (status, kind.is_stripes()) {
         (FragmentStatus::Stripes(header), true) => {
             let StripeHeader { shard, checksums, stripe_checksums, .. } = *header;
             let released = ChunkRanges::default();
@@ -51,6 +53,7 @@ fn take_fragment(
     let mut take_bytes = |length: u32| payload.split_to(payload.len().min(length as usize));
     match status {
         FragmentStatus::NotFound => Err(FragmentError::NotFound),
+        FragmentStatus::Delayed => Err(FragmentError::Delayed),
         FragmentStatus::Corrupt => Err(FragmentError::Corrupt),
         FragmentStatus::Found { checksum } => {
             let data = take_bytes(fragment.length);

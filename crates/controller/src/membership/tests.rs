@@ -75,8 +75,9 @@ fn a_superseded_voter_change_keeps_all_hosts_until_the_last_is_finished() {
     assert_eq!(host_counts, [5, 3]);
 }
 
-/// Removes the nodes 4 and 5 at feature level `level`. Only node 4 has handed over its pieces.
-fn check_independent_removals(level: u32) {
+/// Removes the nodes 4 and 5. Only node 4 has handed over its pieces.
+#[test]
+fn a_handover_delays_no_other_removal() {
     let mut membership = create_membership(5);
     for node in [4, 5] {
         change_node(&mut membership, node, NodeChange::Remove).unwrap();
@@ -84,21 +85,7 @@ fn check_independent_removals(level: u32) {
     run_plans(&mut membership, &[]);
     let candidates = membership.list_droppable_nodes();
     assert_eq!(candidates, [NodeId(4), NodeId(5)]);
-    if let Some(command) = build_drop_command(level, &[NodeId(4)], &candidates) {
-        membership.apply(command).unwrap();
-    }
+    membership.apply(MembershipCommand::DropNodes(vec![NodeId(4)])).unwrap();
     assert!(membership.map.nodes.contains_key(&NodeId(5)));
     assert!(!membership.map.nodes.contains_key(&NodeId(4)), "the empty node was not dropped");
-}
-
-#[test]
-fn a_handover_delays_no_other_removal() {
-    check_independent_removals(3);
-}
-
-/// Known issue: feature level 2 has no command that drops only some of the removed nodes.
-#[test]
-#[should_panic(expected = "the empty node was not dropped")]
-fn a_handover_delays_no_other_removal_at_level_2() {
-    check_independent_removals(2);
 }

@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use piecelog_proto::cluster::{Redundancy, SpacePressure};
+use piecelog_proto::usage::NodeUsage;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use tokio::time::Instant;

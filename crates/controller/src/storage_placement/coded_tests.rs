@@ -44,13 +44,6 @@ fn coding_needs_six_failure_domains_of_similar_size() {
 }
 
 #[test]
-fn coding_needs_format_version_2() {
-    let mut map = ClusterMap { format_version: 1, ..create_cluster(6, 6) };
-    map.settings.redundancy = Redundancy::Auto;
-    assert_eq!(settle_map(&mut map, &[]), 0);
-}
-
-#[test]
 fn coded_groups_are_even_unions_of_replicated_groups() {
     for (node_count, domain_count) in [(6, 6), (7, 7), (12, 12), (60, 6), (1000, 25)] {
         let map = create_coded_cluster(node_count, domain_count);
@@ -98,8 +91,12 @@ fn subsets_follow_the_replacement_of_an_expired_node() {
 }
 
 #[test]
-fn a_holder_takes_no_other_slot_during_a_change() {
-    let mut map = create_coded_cluster(7, 7);
+fn a_holder_takes_another_slot_during_a_change_except_in_entries_of_format_3() {
+    [3, 4].into_iter().for_each(check_change_of_slot);
+}
+
+fn check_change_of_slot(format_version: u32) {
+    let mut map = ClusterMap { format_version, ..create_coded_cluster(7, 7) };
     let mut groups = map.storage_groups.clone().into_iter();
     let (storage_group, group) = groups.find(|(_, group)| group.scheme.is_coded()).unwrap();
     let members = group.current.members;
@@ -112,8 +109,9 @@ fn a_holder_takes_no_other_slot_during_a_change() {
         map.storage_groups[&storage_group].current.members[..2].to_vec()
     };
     assert_eq!(replace_member(members[0], spare), [spare, members[1]]);
-    assert_eq!(replace_member(members[1], members[0]), [spare, members[1]]);
-    assert_eq!(replace_member(spare, members[0]), members[..2]);
+    let second_member = members[usize::from(format_version < 4)];
+    assert_eq!(replace_member(members[1], members[0]), [spare, second_member]);
+    assert_eq!(replace_member(spare, second_member), [spare, second_member]);
 }
 
 #[test]

@@ -75,8 +75,7 @@ impl Planner<'_, '_> {
         let slot_count: usize = (self.candidates.domains.list_sizes(nodes))
             .map(|size| group_count.min(size * MAX_OVERLOAD_FACTOR * CODED_GROUPS_PER_NODE))
             .sum();
-        let is_enabled =
-            self.map.format_version >= 2 && self.map.settings.redundancy == Redundancy::Auto;
+        let is_enabled = self.map.settings.redundancy == Redundancy::Auto;
         if is_enabled && slot_count >= group_count * CODED.member_count() { group_count } else { 0 }
     }
 

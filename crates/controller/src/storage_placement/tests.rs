@@ -1,6 +1,7 @@
 //! Runs the planner against a map until it proposes nothing more.
 
 use piecelog_proto::cluster::{NodeRoles, Redundancy};
+use piecelog_proto::usage::NodeUsage;
 
 use super::creation::GROUPS_PER_NODE;
 use super::*;
@@ -29,6 +30,11 @@ pub fn add_node(map: &mut ClusterMap, number: u64, domain: u64) {
 
 pub fn get_node(map: &mut ClusterMap, number: u64) -> &mut NodeInfo {
     map.nodes.get_mut(&NodeId(number)).unwrap()
+}
+
+fn assume_empty_nodes(map: &ClusterMap) -> ClusterUsage {
+    let usage = NodeUsage { capacity_bytes: 1, free_bytes: 1, ..NodeUsage::default() };
+    map.nodes.keys().map(|&node| (node, usage.clone())).collect()
 }
 
 /// Applies plans and completes their changes. Returns the number of planned commands.

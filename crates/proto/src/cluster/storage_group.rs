@@ -1,9 +1,11 @@
 //! Storage groups: their redundancy schemes, slots and epochs.
 
+use std::collections::BTreeSet;
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
+use super::REPLICA_COUNT;
 use crate::{Epoch, NodeId, StorageGroupId};
 
 /// How a group spreads a piece over its slots. Any `data_count` slots determine the piece.
@@ -60,8 +62,7 @@ pub enum SpacePressure {
     Full,
 }
 
-/// In a coded group, a node has the same slot in all listed epochs. Its shards are therefore never
-/// replaced by those of another slot while an incomplete change depends on them.
+/// A node can have different slots in the listed epochs, and then stores the shards of all of them.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct StorageGroup {
     /// A coded group becomes replicated when the cluster has too few nodes for it. Its previous
@@ -76,6 +77,10 @@ pub struct StorageGroup {
     /// The number of splits that have led to the group.
     pub split_depth: u8,
     pub pressure: SpacePressure,
+    /// The nodes that complete changes have removed from the group. The departure of such a node from
+    /// the cluster verifies the group.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub former_members: BTreeSet<NodeId>,
 }
 
 impl StorageGroup {
@@ -88,6 +93,7 @@ impl StorageGroup {
             subsets: Vec::new(),
             split_depth: 0,
             pressure: SpacePressure::Normal,
+            former_members: BTreeSet::new(),
         }
     }
 
@@ -104,6 +110,14 @@ impl StorageGroup {
     /// Returns every node that has had `slot` since the last complete change, newest first.
     pub fn list_slot_holders(&self, slot: usize) -> Vec<NodeId> {
         collect_distinct(self.list_memberships().map(|membership| &membership.members[slot]))
+    }
+
+    /// Returns what `node` stores in each of its listed epochs: a slot, or `None` for copies.
+    pub fn list_assigned_parts(&self, node: NodeId) -> impl Iterator<Item = Option<u8>> {
+        self.list_memberships().filter_map(move |StorageMembership { members, .. }| {
+            let slot = members.iter().position(|&member| member == node)?;
+            Some((members.len() > REPLICA_COUNT).then_some(slot as u8))
+        })
     }
 
     /// Returns the latest slot of `node`, if it is a holder.

@@ -9,7 +9,9 @@ use piecelog_client::{Bytes, Client, File};
 use piecelog_erasure::encode_piece;
 use piecelog_proto::cluster::{ClusterMap, NodeRoles, Redundancy};
 use piecelog_proto::membership::NodeChange;
-use piecelog_proto::storage::{UploadCause, UploadPart, UploadPiece};
+use piecelog_proto::storage::{
+    FetchParts, Fragment, FragmentStatus, PartKind, UploadCause, UploadPart,
+};
 use piecelog_proto::{Epoch, ErrorKind, GroupId, NodeId, PieceId, RpcError};
 use tokio::time::{Instant, sleep};
 
@@ -109,14 +111,13 @@ async fn stop_member_during_change(cluster: &mut TestCluster, client: &Client) -
     down_node
 }
 
-/// Known issue: the spare node may take another slot only once the change is complete.
 #[test]
-#[should_panic(expected = "the member that is down was not replaced")]
 fn a_member_that_dies_during_a_change_is_replaced_by_a_former_holder() {
     run_coded_cluster(7, async |cluster, client, _| {
         stop_member_during_change(cluster, client).await;
         let map = cluster.get_map();
         assert!(has_only_running_members(&map), "the member that is down was not replaced");
+        assert_eq!(wait_for_stored_percent(client).await, 153);
     });
 }
 
@@ -153,24 +154,11 @@ async fn lose_successor_during_change(cluster: &mut TestCluster, client: &Client
     members[1]
 }
 
-/// Known issue: the change waits for the lost member, and a removed node cannot take its slot back.
 #[test]
-#[should_panic(expected = "the removal has not ended")]
 fn a_removal_ends_although_its_successor_is_lost_during_a_change() {
     run_coded_cluster(8, async |cluster, client, _| {
         let node = lose_successor_during_change(cluster, client).await;
         assert!(!cluster.get_map().nodes.contains_key(&node), "the removal has not ended");
-    });
-}
-
-#[test]
-fn a_removal_whose_successor_is_lost_can_be_cancelled_and_repeated() {
-    run_coded_cluster(8, async |cluster, client, _| {
-        let node = lose_successor_during_change(cluster, client).await;
-        change_node(client, node, NodeChange::Activate).await.unwrap();
-        wait_for_stored_percent(client).await;
-        change_node(client, node, NodeChange::Remove).await.unwrap();
-        cluster.wait_for_map(|map| !map.nodes.contains_key(&node)).await;
         assert_eq!(wait_for_stored_percent(client).await, 153);
     });
 }
@@ -217,17 +205,20 @@ fn the_status_counts_the_shards_of_an_orphan_once() {
 }
 
 #[test]
-fn a_delayed_upload_cannot_replace_the_shard_of_a_later_slot() {
+fn a_delayed_upload_does_not_replace_the_shard_of_a_later_slot() {
     run_coded_cluster(6, async |cluster, client, _| {
         let map = cluster.get_map();
         let mut groups = map.storage_groups.iter();
         let (&storage_group, group) = groups.find(|(_, group)| group.scheme.is_coded()).unwrap();
         let endpoint = map.get_endpoint(group.current.members[0]).unwrap();
+        let piece = PieceId { group: GroupId(1), ..PieceId::default() };
         let upload_shard = async |slot, epoch| {
             let shard = encode_piece(&create_content()[..PIECE_BYTES], 4, 2).remove(slot);
-            let piece = PieceId { group: GroupId(1), ..PieceId::default() };
             let request = UploadPart {
-                upload: UploadPiece { piece, storage_group, epoch, checksums: shard.checksums },
+                piece,
+                storage_group,
+                epoch,
+                checksums: shard.checksums,
                 cause: UploadCause::Write,
                 shard: Some((shard.shard, shard.stripe_checksums)),
             };
@@ -240,6 +231,15 @@ fn a_delayed_upload_cannot_replace_the_shard_of_a_later_slot() {
             matches!(result, Err(RpcError::Failed(error)) if error.kind == ErrorKind::InvalidArgument)
         );
         assert_eq!(upload_shard(1, Epoch(map.version + 3)).await, Ok(()));
-        assert_eq!(upload_shard(0, group.current.epoch).await, Err(RpcError::StaleMap));
+        assert_eq!(upload_shard(0, group.current.epoch).await, Ok(()));
+        let fragment = Fragment { piece, offset: 0, length: 100 };
+        let parts = [0, 1].map(|slot| (fragment, PartKind::Slot(slot))).into();
+        let (request, member) =
+            (FetchParts { parts, min_length: u32::MAX }, group.current.members[0]);
+        let statuses = client.router().call_member(member, &request, Duration::from_secs(5)).await;
+        assert!(matches!(
+            statuses.unwrap()[..],
+            [FragmentStatus::Found { .. }, FragmentStatus::Found { .. }]
+        ));
     });
 }

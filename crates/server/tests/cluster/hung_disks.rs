@@ -3,10 +3,11 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use piecelog_admin::{collect_cluster_status, verify_path};
+use piecelog_admin::{collect_cluster_status, declare_disks_lost, verify_path};
 use piecelog_client::{Bytes, Client, ClientOptions, File};
 use piecelog_proto::cluster::NodeRoles;
 use piecelog_proto::membership::NodeChange;
+use piecelog_proto::statistics::GetRequestStatistics;
 use piecelog_proto::storage::{GetStorageStatus, StorageStatus};
 use piecelog_sim_platform::DirectoryFault;
 use tokio::time::{Instant, sleep, timeout};
@@ -149,16 +150,83 @@ fn a_returning_member_does_not_await_a_timeout_of_its_peer_for_each_piece() {
     });
 }
 
-/// Known issue: a start without a disk that is only late could lose its pieces.
 #[test]
-#[should_panic(expected = "the node has not started")]
 fn a_node_starts_while_its_second_disk_hangs() {
+    for directory in ["/second", "/second/pieces"] {
+        run_with_storage_nodes(3, async |cluster, client, file| {
+            append_pieces(file, 16).await;
+            let node = cluster.get_node_id(FIRST_STORAGE_INDEX);
+            cluster.shut_down_node(FIRST_STORAGE_INDEX).await;
+            set_hung_directory(cluster, [FIRST_STORAGE_INDEX], Some(directory));
+            let start = cluster.start_nodes([FIRST_STORAGE_INDEX]);
+            timeout(Duration::from_secs(60), start).await.expect("the node has not started");
+            assert_eq!(cluster.get_node_id(FIRST_STORAGE_INDEX), node);
+            wait_for_all_parts(client).await;
+            let problems = collect_cluster_status(client).await.problems.concat();
+            assert!(problems.contains("/second"), "{problems}");
+
+            set_hung_directory(cluster, [FIRST_STORAGE_INDEX], None);
+            wait_until_resolved(async || collect_cluster_status(client).await.problems.pop()).await;
+            wait_for_all_parts(client).await;
+        });
+    }
+}
+
+#[test]
+fn a_node_waits_for_the_hung_disk_that_has_its_identity() {
     run_with_storage_nodes(3, async |cluster, _, _| {
+        let node = cluster.get_node_id(FIRST_STORAGE_INDEX);
         cluster.shut_down_node(FIRST_STORAGE_INDEX).await;
-        set_hung_directory(cluster, [FIRST_STORAGE_INDEX], Some("/second"));
-        let start = cluster.start_nodes([FIRST_STORAGE_INDEX]);
-        timeout(Duration::from_secs(300), start).await.expect("the node has not started");
+        set_hung_directory(cluster, [FIRST_STORAGE_INDEX], Some("/data"));
+        let disk = cluster.machines[FIRST_STORAGE_INDEX].disk().clone();
+        let end_stall = async {
+            sleep(Duration::from_secs(100)).await;
+            disk.set_directory_fault(None);
+        };
+        tokio::join!(cluster.start_nodes([FIRST_STORAGE_INDEX]), end_stall);
+        assert_eq!(cluster.get_node_id(FIRST_STORAGE_INDEX), node);
     });
+}
+
+#[test]
+fn a_drain_waits_for_disks_that_hang_and_takes_their_pieces_when_they_return() {
+    for storage_node_count in [3, 6] {
+        run_with_storage_nodes(storage_node_count, async |cluster, client, file| {
+            append_pieces(file, 32).await;
+            let indexes = Vec::from_iter(FIRST_STORAGE_INDEX..cluster.machines.len());
+            restart_nodes(cluster, &indexes, Some(DirectoryFault::HungReads)).await;
+            add_storage_nodes(cluster, storage_node_count).await;
+            change_nodes(cluster, client, &indexes, NodeChange::Drain).await;
+            sleep(Duration::from_secs(100)).await;
+            for &index in &indexes {
+                assert_ne!(cluster.get_map().count_groups(cluster.get_node_id(index)), 0);
+            }
+            let problems = collect_cluster_status(client).await.problems.concat();
+            assert!(problems.contains("declare-disks-lost server-3.test"), "{problems}");
+
+            set_hung_directory(cluster, indexes.clone(), None);
+            drain_nodes(cluster, client, &indexes).await;
+            check_handover(cluster, client, &indexes).await;
+        });
+    }
+}
+
+#[test]
+fn one_dead_disk_at_a_time_needs_no_declaration() {
+    for storage_node_count in [3, 6] {
+        run_with_storage_nodes(storage_node_count, async |cluster, client, file| {
+            append_pieces(file, 32).await;
+            for index in FIRST_STORAGE_INDEX..cluster.machines.len() {
+                restart_nodes(cluster, &[index], Some(DirectoryFault::Dead)).await;
+                sleep(Duration::from_secs(1)).await;
+                wait_until_resolved(async || {
+                    fetch_storage_status(cluster, client, index).await.absent_disks.pop()
+                })
+                .await;
+            }
+            wait_for_all_parts(client).await;
+        });
+    }
 }
 
 #[test]
@@ -193,6 +261,29 @@ async fn restart_nodes(
     cluster.start_nodes(indexes.iter().copied()).await;
 }
 
+/// Restarts the nodes at `indexes` with dead second disks, and declares those lost.
+async fn lose_second_disks(cluster: &mut TestCluster, client: &Client, indexes: &[usize]) {
+    restart_nodes(cluster, indexes, Some(DirectoryFault::Dead)).await;
+    declare_absent_disks_lost(cluster, client, indexes).await;
+}
+
+async fn declare_absent_disks_lost(cluster: &TestCluster, client: &Client, indexes: &[usize]) {
+    for &index in indexes {
+        let node = cluster.get_node_id(index);
+        wait_until_resolved(async || Some(declare_disks_lost(client, node).await.err()?.message))
+            .await;
+    }
+}
+
+async fn add_storage_nodes(cluster: &mut TestCluster, node_count: usize) {
+    for _ in 0..node_count {
+        let index = cluster.add_machine();
+        cluster.configs.nodes[index].roles = NodeRoles { log: false, storage: true };
+        cluster.start_nodes([index]).await;
+    }
+    cluster.wait_for_map(|map| map.nodes.len() == cluster.machines.len()).await;
+}
+
 /// Replaces the storage nodes with `new_count` others, and returns the indexes of the drained nodes.
 async fn replace_storage_nodes(
     cluster: &mut TestCluster,
@@ -200,12 +291,7 @@ async fn replace_storage_nodes(
     new_count: usize,
 ) -> Vec<usize> {
     let indexes = Vec::from_iter(FIRST_STORAGE_INDEX..cluster.machines.len());
-    for _ in 0..new_count {
-        let index = cluster.add_machine();
-        cluster.configs.nodes[index].roles = NodeRoles { log: false, storage: true };
-        cluster.start_nodes([index]).await;
-    }
-    cluster.wait_for_map(|map| map.nodes.len() == cluster.machines.len()).await;
+    add_storage_nodes(cluster, new_count).await;
     drain_nodes(cluster, client, &indexes).await;
     sleep(Duration::from_secs(10)).await;
     indexes
@@ -242,7 +328,7 @@ fn drain_without_second_disks(old_count: usize, new_count: usize) {
     run_with_storage_nodes(old_count, async |cluster, client, file| {
         append_pieces(file, 32).await;
         let indexes = Vec::from_iter(FIRST_STORAGE_INDEX..cluster.machines.len());
-        restart_nodes(cluster, &indexes, Some(DirectoryFault::Dead)).await;
+        lose_second_disks(cluster, client, &indexes).await;
         replace_storage_nodes(cluster, client, new_count).await;
         restart_nodes(cluster, &indexes, None).await;
         check_handover(cluster, client, &indexes).await;
@@ -270,7 +356,7 @@ fn a_drain_without_one_disk_loses_no_piece_that_has_two_copies() {
         cluster.shut_down_node(5).await;
         append_pieces(file, 32).await;
         cluster.shut_down_node(4).await;
-        restart_nodes(cluster, &[3], Some(DirectoryFault::Dead)).await;
+        lose_second_disks(cluster, client, &[3]).await;
         cluster.start_nodes([5]).await;
         sleep(Duration::from_secs(100)).await;
         assert!(cluster.get_map().storage_groups.values().all(|group| !group.previous.is_empty()));
@@ -294,7 +380,7 @@ fn disks_that_return_after_changes_of_slots_lose_no_shard() {
     run_with_storage_nodes(8, async |cluster, client, file| {
         append_pieces(file, 64).await;
         let indexes = Vec::from_iter(FIRST_STORAGE_INDEX..cluster.machines.len());
-        restart_nodes(cluster, &indexes, Some(DirectoryFault::Dead)).await;
+        lose_second_disks(cluster, client, &indexes).await;
         change_slots(cluster, client, &indexes).await;
         for index in indexes {
             restart_nodes(cluster, &[index], None).await;
@@ -313,6 +399,7 @@ fn check_unmounted_disks(has_outage: bool) {
             cluster.configs.nodes[index].data_directories.pop();
         }
         restart_nodes(cluster, &indexes, None).await;
+        declare_absent_disks_lost(cluster, client, &indexes).await;
         change_slots(cluster, client, &indexes).await;
         if has_outage {
             for &absent_index in &indexes {
@@ -358,7 +445,7 @@ async fn change_nodes(
 /// Drains the nodes 3 to 5, which run without their second disks, to the nodes 6 to 8.
 async fn drain_three_nodes(cluster: &mut TestCluster, client: &Client, file: &File) {
     append_pieces(file, 32).await;
-    restart_nodes(cluster, &[3, 4, 5], Some(DirectoryFault::Dead)).await;
+    lose_second_disks(cluster, client, &[3, 4, 5]).await;
     replace_storage_nodes(cluster, client, 3).await;
 }
 
@@ -455,19 +542,36 @@ fn a_removal_counts_no_part_that_is_known_to_be_corrupt() {
     }
 }
 
-/// Known issue: the check reads no data on a node that has detected no corruption.
 #[test]
-#[should_panic(expected = "the nodes with the only copies were removed")]
 fn a_removal_counts_no_part_with_undetected_corruption() {
+    for storage_node_count in [4, 7] {
+        run_with_storage_nodes(storage_node_count, async |cluster, client, file| {
+            corrupt_piece_after_drain(cluster, client, file).await;
+            check_removals_wait(cluster, client, &[3]).await;
+        });
+    }
+}
+
+#[test]
+fn a_waiting_removal_verifies_a_corrupt_part_ever_more_rarely() {
     run_with_storage_nodes(4, async |cluster, client, file| {
         corrupt_piece_after_drain(cluster, client, file).await;
         check_removals_wait(cluster, client, &[3]).await;
+        let endpoint = cluster.get_map().get_endpoint(cluster.get_node_id(4)).unwrap();
+        let count_verifications = async || {
+            let deadline = Instant::now() + DETECTION_TIME;
+            let call = client.router().pool().call(&endpoint, &GetRequestStatistics, deadline);
+            let methods = call.await.unwrap();
+            methods.iter().find(|method| method.name == "VerifyParts").unwrap().request_count
+        };
+        let first_count = count_verifications().await;
+        sleep(Duration::from_secs(160)).await;
+        assert!((1..=11).contains(&(count_verifications().await - first_count)));
     });
 }
 
-/// Known issue: a node forgets at its restart which pieces are corrupt.
+/// A node forgets at its restart which pieces are corrupt.
 #[test]
-#[should_panic(expected = "a restart of the holders let the removal end")]
 fn a_removal_counts_no_corrupt_part_after_a_restart_of_its_holder() {
     run_with_storage_nodes(4, async |cluster, client, file| {
         corrupt_piece_after_drain(cluster, client, file).await;
@@ -486,7 +590,7 @@ fn a_removal_counts_no_corrupt_part_after_a_restart_of_its_holder() {
 
 /// Each holder has a corrupt part of another piece, which its read-only disks cannot replace.
 #[test]
-fn a_removal_counts_the_valid_parts_of_holders_with_corrupt_pieces() {
+fn a_removal_waits_until_corrupt_parts_have_been_replaced() {
     for storage_node_count in [4, 7] {
         run_with_storage_nodes(storage_node_count, async |cluster, client, file| {
             drain_nodes(cluster, client, &[3]).await;
@@ -497,13 +601,10 @@ fn a_removal_counts_the_valid_parts_of_holders_with_corrupt_pieces() {
                 disk.set_directory_fault(Some(("/".into(), DirectoryFault::ReadOnly)));
                 disk.flip_bit(&list_volumes(disk)[0], offset as u64);
             }
-            verify_path(client, "/", drop).await.unwrap();
-            for index in 4..cluster.machines.len() {
-                let status = fetch_storage_status(cluster, client, index).await;
-                assert!(status.corrupt_piece_count > 0, "{status:?}");
-            }
-            change_nodes(cluster, client, &[3], NodeChange::Remove).await;
+            check_removals_wait(cluster, client, &[3]).await;
+            cluster.machines.iter().for_each(|machine| machine.disk().set_directory_fault(None));
             cluster.wait_for_map(|map| map.nodes.len() == cluster.machines.len() - 1).await;
+            wait_for_all_parts(client).await;
         });
     }
 }
@@ -517,6 +618,7 @@ fn a_removal_waits_for_unmounted_disks_with_needed_shards() {
         let all_indexes = Vec::from_iter(FIRST_STORAGE_INDEX..9);
         all_indexes.iter().for_each(|&index| cluster.cut_power(index));
         cluster.start_nodes(all_indexes).await;
+        declare_absent_disks_lost(cluster, client, &indexes).await;
         replace_storage_nodes(cluster, client, 6).await;
         check_removals_wait(cluster, client, &indexes).await;
         for index in indexes {
@@ -554,7 +656,7 @@ fn a_removal_ends_once_the_file_with_unreadable_pieces_is_removed() {
 
 /// The file has copies, shards, packs of small writes, and pieces whose first chunks are released.
 #[test]
-fn a_removal_waits_for_no_dead_disk_or_down_node_while_all_pieces_are_readable() {
+fn a_removal_waits_for_a_down_member_but_not_for_its_own_dead_disk_or_down_node() {
     for storage_node_count in [5, 8] {
         run_with_storage_nodes(storage_node_count, async |cluster, client, file| {
             append_pieces(file, 16).await;
@@ -570,8 +672,9 @@ fn a_removal_waits_for_no_dead_disk_or_down_node_while_all_pieces_are_readable()
             drain_nodes(cluster, client, &[4]).await;
             cluster.cut_power(5);
             sleep(Duration::from_secs(10)).await;
-            change_nodes(cluster, client, &[3, 4], NodeChange::Remove).await;
-            sleep(Duration::from_secs(10)).await;
+            check_removals_wait(cluster, client, &[3, 4]).await;
+            cluster.start_nodes([5]).await;
+            sleep(Duration::from_secs(30)).await;
             assert_eq!(cluster.get_map().nodes.len(), cluster.machines.len() - 2);
         });
     }

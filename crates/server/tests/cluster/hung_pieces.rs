@@ -23,9 +23,7 @@ fn hang_piece(machine: &Machine, value: u8) {
     disk.set_directory_fault(Some((path.unwrap(), DirectoryFault::HungReads)));
 }
 
-/// Known issue: a node answers a fetch only as a whole.
 #[test]
-#[should_panic(expected = "each piece has a readable copy")]
 fn a_read_succeeds_while_its_holders_hang_on_different_pieces() {
     let node_count = FIRST_STORAGE_INDEX + 3;
     let mut spec = create_spec(node_count);

@@ -32,7 +32,7 @@ fn metrics_count_uploads_and_cover_the_alert_rules() {
         let file = client.create("/file", false).await.unwrap();
         let count_uploaded_bytes = async || {
             let page = fetch_page(cluster, 0, "/metrics").await;
-            let name = r#"piecelog_request_payload_bytes_total{method="UploadPiece"} "#;
+            let name = r#"piecelog_request_payload_bytes_total{method="UploadPart"} "#;
             page.lines().find_map(|line| line.strip_prefix(name)?.parse::<u64>().ok()).unwrap()
         };
         // The client connected before the nodes had rejoined. It would upload under a sealed epoch first.

@@ -478,9 +478,7 @@ fn check_wait_for_disks(max_latency: Duration) {
     });
 }
 
-/// Known issue: several shorter latencies also add up to the 10 s of a failure.
 #[test]
-#[should_panic(expected = "fsck has not waited for a disk")]
 fn fsck_waits_for_disks_whose_operations_take_up_to_9_s() {
     check_wait_for_disks(Duration::from_secs(9));
 }
@@ -494,9 +492,8 @@ fn fsck_reports_no_damage_on_disks_whose_operations_take_up_to_15_s() {
     });
 }
 
-/// Known issue: a node counts a disk as failed while one of its operations has taken over 10 s.
+/// A node counts a disk as failed while one of its operations has taken over 10 s.
 #[test]
-#[should_panic(expected = "fsck has not waited for a disk")]
 fn fsck_waits_for_disks_whose_operations_take_up_to_15_s() {
     check_wait_for_disks(Duration::from_secs(15));
 }

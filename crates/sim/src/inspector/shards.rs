@@ -10,7 +10,6 @@ use piecelog_proto::log::OpenLease;
 use piecelog_proto::reclamation::ListLivePieces;
 use piecelog_proto::storage::{
     FetchParts, Fragment, FragmentStatus, PartKind, StripeHeader, UploadCause, UploadPart,
-    UploadPiece,
 };
 use piecelog_proto::{GroupId, LeaseId, NodeId, PieceId, Sequence, StorageGroupId};
 use tokio::time::Instant;
@@ -84,7 +83,10 @@ impl Inspector {
                 data[0] ^= u8::from(Some(slot) == wrong_slot);
                 let (epoch, checksums) = (group.current.epoch, compute_chunk_checksums(&data));
                 let request = UploadPart {
-                    upload: UploadPiece { piece: id, storage_group, epoch, checksums },
+                    piece: id,
+                    storage_group,
+                    epoch,
+                    checksums,
                     cause: UploadCause::Write,
                     shard: Some((shard, stripe_checksums)),
                 };
@@ -137,13 +139,19 @@ impl Inspector {
         let storage_group = map.locate_piece(storage_group, piece);
         let group = map.storage_groups.get(&storage_group).filter(|group| group.scheme.is_coded());
         let members = group.iter().flat_map(|group| &group.current.members);
-        try_join_all(members.map(|&member| self.fetch_shard(piece, member))).await
+        try_join_all(members.zip(0..).map(|(&member, slot)| self.fetch_shard(piece, member, slot)))
+            .await
     }
 
-    async fn fetch_shard(&self, piece: PieceId, node: NodeId) -> Result<Option<ShardData>> {
+    async fn fetch_shard(
+        &self,
+        piece: PieceId,
+        node: NodeId,
+        slot: u8,
+    ) -> Result<Option<ShardData>> {
         let fragment = Fragment { piece, offset: 0, length: MAX_PIECE_BYTES as u32 };
         let request =
-            FetchParts { parts: vec![(fragment, PartKind::Stripes)], min_length: u32::MAX };
+            FetchParts { parts: vec![(fragment, PartKind::Stripes(slot))], min_length: u32::MAX };
         let (mut statuses, data) =
             self.call_with_payload(node, request, Default::default()).await?;
         let Some(FragmentStatus::Stripes(header)) = statuses.pop() else { return Ok(None) };

@@ -2,14 +2,15 @@
 //!
 //! A node seals an epoch by learning a later map version, and remembers no seal across a restart.
 //! It learns a version only when it must, which permits the most uploads. One node may lose the
-//! piece in a restart or a wipe. Each planted bug removes one rule.
+//! piece in a restart, in a wipe, or with a disk that is declared lost. Any number of nodes may start
+//! without the disk that has their parts. A node drops an obsolete part without offering it, so the
+//! model shows that a complete change has overlooked no part. Each planted bug removes one rule.
 
 mod state;
 mod tests;
 
 use std::collections::BTreeSet;
 
-use piecelog_controller::storage_commands::may_take_slot;
 use piecelog_proto::cluster::{REPLICA_COUNT, RedundancyScheme};
 use stateright::{Model, Property};
 
@@ -33,8 +34,9 @@ enum Bug {
     AcknowledgesWithoutParity,
     SkipsWithoutProof,
     NeverSkipsOrphans,
-    ChangesSlotOfHolder,
-    AcceptsDelayedUploadOfOtherSlot,
+    ReplacesShardOfOtherSlot,
+    IgnoresAbsentDisk,
+    ForgetsAbsentDiskEarly,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -64,6 +66,11 @@ enum Action {
         node: NodeId,
         loses_piece: bool,
     },
+    RestartWithoutDisk(NodeId),
+    ReturnDisk(NodeId),
+    /// The node ends the absence of its disk by itself.
+    ForgetDisk(NodeId),
+    DeclareDiskLost(NodeId),
     Wipe(NodeId),
 }
 
@@ -74,12 +81,18 @@ struct EpochModel {
     max_change_count: usize,
     /// Without faults, replacements are the only changes.
     has_faults: bool,
+    has_absent_disks: bool,
     /// The number of members that may be listing at once. It multiplies the number of states.
     concurrent_member_count: usize,
 }
 
 fn require(condition: bool) -> Option<()> {
     condition.then_some(())
+}
+
+fn has_expected_part(state: &State, id: NodeId) -> bool {
+    let part = Part::find_expected(&state.get_latest_group(), id);
+    part.is_some_and(|part| state.node(id).parts.contains(&part))
 }
 
 /// By symmetry, the first change concerns node 0.
@@ -106,8 +119,8 @@ impl EpochModel {
         for id in [member, holder] {
             listings[id.0 as usize] = self.request_listing(state, id);
         }
-        let has_target = state.node(member).part == Part::find_expected(&group, member);
-        if !has_target && holder != member && state.node(holder).part.is_some() {
+        let has_target = has_expected_part(state, member);
+        if !has_target && holder != member && !state.node(holder).parts.is_empty() {
             self.repair_piece(state, member, holder, silent_node)?;
         }
         let is_partial = self.has_bug(Bug::CoversOnlyNewestEpoch);
@@ -138,20 +151,27 @@ impl EpochModel {
                     for id in sources {
                         let answer = (Some(id) != silent_node).then(|| Answer {
                             listing: self.request_listing(state, id),
-                            part: state.node(id).part,
+                            parts: Vec::from_iter(state.node(id).parts.clone()),
                             is_corrupt: false,
                         });
                         repair.record_answer(id, answer.unwrap_or_default());
                     }
                 }
                 Step::Copy(_) | Step::Decode => {
-                    state.node_mut(member).part = Some(target);
+                    self.store_part(state.node_mut(member), target);
                     return Some(());
                 }
                 Step::Skip => return require(!self.has_bug(Bug::NeverSkipsOrphans)),
                 Step::Defer => return require(self.has_bug(Bug::SkipsWithoutProof)),
             }
         }
+    }
+
+    fn store_part(&self, node: &mut Node, part: Part) {
+        if part == Part::Copy || self.has_bug(Bug::ReplacesShardOfOtherSlot) {
+            node.parts.clear();
+        }
+        node.parts.insert(part);
     }
 
     fn request_listing(&self, state: &mut State, id: NodeId) -> Listing {
@@ -163,6 +183,9 @@ impl EpochModel {
         match self.bug {
             Some(Bug::RequiresIntactListings) if node.first_epoch > Epoch(0) => Listing::Pending,
             _ if node.is_lost => Listing::Damaged,
+            _ if node.absent_parts.is_some() && !self.has_bug(Bug::IgnoresAbsentDisk) => {
+                Listing::Partial { first_epoch: node.first_epoch }
+            }
             Some(Bug::TrustsRestartedNode) => Listing::Intact { first_epoch: Epoch(0) },
             _ => Listing::Intact { first_epoch: node.first_epoch },
         }
@@ -204,34 +227,36 @@ impl EpochModel {
     fn store_upload(&self, state: &mut State, id: NodeId, map_version: usize) -> Option<()> {
         let group = &state.map_versions[map_version];
         require(group.current.members.contains(&id))?;
-        let (epoch, part) = (group.current.epoch, Part::find_expected(group, id));
+        let (epoch, part) = (group.current.epoch, Part::find_expected(group, id)?);
         let known_epoch = state.map_versions[state.node(id).map_version].current.epoch;
         let node = state.node_mut(id);
         let has_forgotten_seals =
             node.first_epoch > Epoch(0) && self.has_bug(Bug::AcceptsOldEpochAfterRestart);
         require(known_epoch.max(node.first_epoch) <= epoch || has_forgotten_seals)?;
-        let is_superseded = epoch < node.highest_upload_epoch && part != node.part;
-        require(!is_superseded || self.has_bug(Bug::AcceptsDelayedUploadOfOtherSlot))?;
-        (node.part, node.highest_upload_epoch) = (part, epoch.max(node.highest_upload_epoch));
+        node.highest_upload_epoch = epoch.max(node.highest_upload_epoch);
+        self.store_part(node, part);
         Some(())
     }
 
     fn drop_piece(&self, state: &mut State, id: NodeId, map_version: usize) -> Option<()> {
-        let group = state.map_versions[map_version].clone();
-        require(!group.current.members.contains(&id))?;
-        require(group.find_slot(id).is_none() || self.has_bug(Bug::DropsBeforeCompletion))?;
+        let mut group = StorageGroup::clone(&state.map_versions[map_version]);
+        if self.has_bug(Bug::DropsBeforeCompletion) {
+            group.previous.clear();
+        }
         let node = state.node_mut(id);
         let is_map_current = node.highest_upload_epoch <= group.current.epoch;
-        (node.part, node.map_version) = (None, map_version);
+        let part_count = node.parts.len();
+        node.parts.retain(|part| group.list_assigned_parts(id).any(|slot| slot == part.get_slot()));
+        require(node.parts.len() < part_count)?;
+        node.map_version = map_version;
         require(is_map_current || self.has_bug(Bug::DropsAfterUploadOfLaterEpoch))
     }
 
-    fn replace_member(&self, state: &mut State, old: NodeId, new: NodeId) -> Option<()> {
+    fn replace_member(state: &mut State, old: NodeId, new: NodeId) -> Option<()> {
         count_change(state, old)?;
         let group = state.get_latest_group();
         let (slot, mut members) = (group.find_slot(old)?, group.current.members.clone());
-        let ignores_slots = self.has_bug(Bug::ChangesSlotOfHolder) && !members.contains(&new);
-        require(may_take_slot(&group, new, slot) || ignores_slots)?;
+        require(!members.contains(&new))?;
         members[slot] = new;
         state.begin_change(members);
         Some(())
@@ -247,7 +272,7 @@ impl EpochModel {
         count_change(state, id)?;
         let (first_epoch, map_version) = (state.get_next_epoch(), state.map_versions.len() - 1);
         if loses_piece {
-            state.node_mut(id).part.take()?;
+            require(!std::mem::take(&mut state.node_mut(id).parts).is_empty())?;
             require(state.fault.replace((id, first_epoch)).is_none())?;
         }
         let node = state.node_mut(id);
@@ -260,6 +285,32 @@ impl EpochModel {
         Some(())
     }
 
+    fn restart_without_disk(state: &mut State, id: NodeId) -> Option<()> {
+        let node = state.node_mut(id);
+        require(node.absent_parts.replace(std::mem::take(&mut node.parts)).is_none())?;
+        Self::restart_node(state, id, false)
+    }
+
+    fn return_disk(state: &mut State, id: NodeId) -> Option<()> {
+        let node = state.node_mut(id);
+        node.parts.extend(node.absent_parts.take()?);
+        Some(())
+    }
+
+    fn forget_disk(&self, state: &mut State, id: NodeId) -> Option<()> {
+        let (group, first_epoch) = (state.get_latest_group(), state.node(id).first_epoch);
+        state.node_mut(id).absent_parts.take()?;
+        require(
+            has_left_epochs(&group, id, first_epoch) || self.has_bug(Bug::ForgetsAbsentDiskEarly),
+        )
+    }
+
+    fn declare_disk_lost(state: &mut State, id: NodeId) -> Option<()> {
+        state.node_mut(id).absent_parts.take()?;
+        let first_epoch = state.node(id).first_epoch;
+        require(state.fault.replace((id, first_epoch)).is_none())
+    }
+
     fn wipe_node(state: &mut State, id: NodeId) -> Option<()> {
         let Node { has_acknowledged, synchronized_epoch, .. } = *state.node(id);
         *state.node_mut(id) =
@@ -267,11 +318,12 @@ impl EpochModel {
         require(state.fault.replace((id, state.get_next_epoch())).is_none())
     }
 
-    /// Listings only add knowledge, so repeating them completes the change.
+    /// Listings only add knowledge, so repeating them completes the change, once all disks are present.
     fn is_live(&self, state: &State) -> bool {
         let group = state.get_latest_group();
         let is_lost = |id| state.node(id).is_lost;
         let mut actions = vec![Action::CompleteChange];
+        actions.extend(group.list_holders().into_iter().map(Action::ReturnDisk));
         self.list_repair_actions(state, &mut actions);
         group.previous.is_empty()
             || list_required_members(&group, is_lost).any(is_lost)
@@ -288,7 +340,7 @@ impl EpochModel {
                 && node.synchronized_epoch < group.current.epoch
         });
         for &member in members.take(self.concurrent_member_count) {
-            let needs_repair = state.node(member).part != Part::find_expected(&group, member);
+            let needs_repair = !has_expected_part(state, member);
             let others = holders.iter().filter(|&&id| needs_repair && id != member);
             for silent_node in [None].into_iter().chain(others.copied().map(Some)) {
                 let create_action = |&holder| Action::ListAndRepair { member, holder, silent_node };
@@ -314,7 +366,13 @@ impl Model for EpochModel {
         for node in nodes.filter(|&id| !state.node(id).is_lost) {
             actions.push(Action::Upload(node));
             actions.extend(self.has_faults.then_some(Action::Wipe(node)));
-            if state.node(node).part.is_some() {
+            if state.node(node).absent_parts.is_some() {
+                actions.extend([Action::ReturnDisk, Action::ForgetDisk].map(|action| action(node)));
+                actions.push(Action::DeclareDiskLost(node));
+            } else if self.has_absent_disks && state.change_count < self.max_change_count {
+                actions.push(Action::RestartWithoutDisk(node));
+            }
+            if !state.node(node).parts.is_empty() {
                 let map_versions = state.node(node).map_version..state.map_versions.len();
                 actions.extend(map_versions.map(|map_version| Action::Drop { node, map_version }));
                 actions.push(Action::DeliverDelayedUpload(node));
@@ -346,10 +404,14 @@ impl Model for EpochModel {
             Action::DeliverDelayedUpload(node) => self.store_upload(state, node, 0),
             Action::Drop { node, map_version } => self.drop_piece(state, node, map_version),
             Action::Replace { old_member, new_member } => {
-                self.replace_member(state, old_member, new_member)
+                Self::replace_member(state, old_member, new_member)
             }
             Action::Convert(node) => Self::convert_group(state, node),
             Action::Restart { node, loses_piece } => Self::restart_node(state, node, loses_piece),
+            Action::RestartWithoutDisk(node) => Self::restart_without_disk(state, node),
+            Action::ReturnDisk(node) => Self::return_disk(state, node),
+            Action::ForgetDisk(node) => self.forget_disk(state, node),
+            Action::DeclareDiskLost(node) => Self::declare_disk_lost(state, node),
             Action::Wipe(node) => Self::wipe_node(state, node),
         }?;
         (next_state != *last_state).then_some(next_state)

@@ -14,7 +14,7 @@ pub async fn release_dead_chunks(node: Arc<StorageNode>, group: GroupId) {
     let mut cursor = DeadChunkCursor::default();
     loop {
         node.sleep_with_jitter(node.options.reclamation_interval).await;
-        while router.get_map().has_format_version(2) {
+        loop {
             let request =
                 ListDeadChunks { group, storage_groups: node.store.list_storage_groups(), cursor };
             let deadline = Instant::now() + QUERY_TIMEOUT;

@@ -9,14 +9,11 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use piecelog_controller::storage_commands::apply_storage_commands;
 use piecelog_proto::checksum::compute_chunk_checksums;
-use piecelog_proto::cluster::{ClusterMap, Endpoint, NodeInfo, NodeRoles, NodeState, StorageGroup};
+use piecelog_proto::cluster::{ClusterMap, NodeInfo, NodeRoles, NodeState, StorageGroup};
 use piecelog_proto::membership::{ChangeNode, NodeChange};
 use piecelog_proto::reclamation::{DeadPieces, GetPieceStates, ListDeadPieces, PieceState};
-use piecelog_proto::repair::{
-    ChangeStorageGroups, CopyStatus, FetchStoredParts, ListPieces, ListRecentPieces,
-    StorageCommand, VerifyPieces,
-};
-use piecelog_proto::storage::{FetchFragments, GetStorageStatus, StorageStatus, UploadPiece};
+use piecelog_proto::repair::{ChangeStorageGroups, CopyStatus, StorageCommand, VerifyParts};
+use piecelog_proto::storage::{GetStorageStatus, StorageStatus, UploadCause, UploadPart};
 use piecelog_proto::*;
 use piecelog_rpc::*;
 use piecelog_runtime::Environment;
@@ -152,26 +149,12 @@ impl Fixture {
             cluster_router: ClusterRouter::new(create_pool(&environment, cluster_id)),
         };
         self.mock.lock().subscribers.insert(number, context.cluster_router.clone());
-        let service = StorageService::start(&context, create_options()).await.unwrap();
+        let service = StorageService::start(&context, Vec::new(), create_options()).await.unwrap();
         let mut router = Router::new(environment.clone());
         service.register(&mut router);
         let server = start_server(&environment, &self.mock, NodeId(number), router).await;
         self.processes.insert(number, Process(Some((server, service, runtime))));
         self.wait_for_status(number, |status| status.has_rejoined).await;
-    }
-
-    /// Replaces the node's address with that of a proxy, which refuses offers like an earlier release.
-    pub async fn start_proxy_without_offers(&self, number: u64) -> Server {
-        let (environment, node) = (Environment::from_current_runtime(), NodeId(number));
-        let target =
-            Arc::new((self.pool.clone(), self.mock.lock().map.get_endpoint(node).unwrap()));
-        let mut router = Router::new(environment.clone());
-        add_forwarder::<UploadPiece>(&mut router, &target);
-        add_forwarder::<FetchFragments>(&mut router, &target);
-        add_forwarder::<FetchStoredParts>(&mut router, &target);
-        add_forwarder::<ListPieces>(&mut router, &target);
-        add_forwarder::<ListRecentPieces>(&mut router, &target);
-        start_server(&environment, &self.mock, node, router).await
     }
 
     pub fn stop_node(&mut self, number: u64) {
@@ -234,7 +217,14 @@ impl Fixture {
     ) -> Result<(), RpcError> {
         let (piece, data) = (create_piece_id(sequence), create_piece_data(sequence));
         let checksums = compute_chunk_checksums(&data);
-        let request = UploadPiece { piece, storage_group: STORAGE_GROUP, epoch, checksums };
+        let request = UploadPart {
+            piece,
+            storage_group: STORAGE_GROUP,
+            epoch,
+            checksums,
+            cause: UploadCause::Write,
+            shard: None,
+        };
         self.call_node(number, request, data).await.map(drop)
     }
 
@@ -250,13 +240,15 @@ impl Fixture {
     pub async fn list_valid_pieces(&self, number: u64) -> Vec<u64> {
         let mut statuses = Vec::new();
         while statuses.len() < 100 {
-            let request = VerifyPieces {
+            let request = VerifyParts {
+                max_metadata_age_ms: 10_000,
+                is_throttled: false,
                 pieces: (statuses.len() as u64..100).map(create_piece_id).collect(),
             };
             statuses.extend(self.call_node(number, request, Bytes::new()).await.unwrap().0);
         }
         (0..100)
-            .filter(|&index| matches!(statuses[index as usize], CopyStatus::Valid { .. }))
+            .filter(|&index| matches!(statuses[index as usize].0, CopyStatus::Valid { .. }))
             .collect()
     }
 
@@ -323,19 +315,6 @@ fn create_mock_router(environment: &Environment, mock: &Arc<Mutex<MockState>>) -
         Ok(())
     });
     router
-}
-
-fn add_forwarder<R: Request>(router: &mut Router, target: &Arc<(ConnectionPool, Endpoint)>) {
-    router.add_handler(target, |target, request: R, payload, responder| {
-        let ((pool, endpoint), deadline) = ((**target).clone(), Instant::now() + TIMEOUT);
-        let task = Environment::from_current_runtime().spawn(async move {
-            match pool.call_with_payload(&endpoint, &request, payload, deadline).await {
-                Ok((response, payload)) => responder.respond_with_payload(response, payload),
-                Err(error) => responder.respond(Err(error)),
-            }
-        });
-        task.detach();
-    });
 }
 
 fn create_pool(environment: &Environment, cluster_id: ClusterId) -> ConnectionPool {

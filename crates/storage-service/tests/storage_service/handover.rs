@@ -13,23 +13,17 @@ async fn get_backlog_count(fixture: &Fixture, number: u64) -> u64 {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_piece_that_members_of_an_earlier_release_lack_is_kept_until_their_upgrade() {
+async fn a_copy_is_kept_until_every_member_has_it() {
     let mut fixture = Fixture::start(4).await;
-    fixture.mock.lock().piece_states.extend([(1, PieceState::Live), (2, PieceState::Live)]);
-    let mut proxies = Vec::new();
-    for number in 1..=3 {
-        proxies.push(fixture.start_proxy_without_offers(number).await);
-    }
+    fixture.mock.lock().piece_states.insert(1, PieceState::Live);
+    fixture.stop_node(3);
     fixture.upload_pieces([1], &[4]).await;
-    fixture.upload_pieces([2], &[1, 2, 3, 4]).await;
-    wait_until(async || !fixture.list_valid_pieces(4).await.contains(&2)).await;
+    fixture.wait_for_pieces(&[1, 2], [1]).await;
+    fixture.wait_for_rounds().await;
     assert_eq!(fixture.list_valid_pieces(4).await, [1]);
 
-    for number in 1..=3 {
-        fixture.stop_node(number);
-        fixture.start_node(number).await;
-    }
-    fixture.wait_for_pieces(&[1, 2, 3], [1, 2]).await;
+    fixture.start_node(3).await;
+    fixture.wait_for_pieces(&[3], [1]).await;
     fixture.wait_for_pieces(&[4], []).await;
 }
 
@@ -60,15 +54,13 @@ async fn many_unrecoverable_pieces_delay_the_next_offer_only_briefly() {
     fixture.wait_for_pieces(&[1, 2, 3], [1]).await;
 }
 
-/// Known issue: a crashed writer's piece is unsettled until its lease ends, and no member copies it.
+/// A crashed writer's piece is unsettled until its lease ends.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the former member still has the piece")]
 async fn an_unsettled_piece_does_not_delay_a_drain() {
     let fixture = Fixture::start(4).await;
     fixture.upload_pieces([1], &[4]).await;
-    let handover = fixture.wait_for_pieces(&[4], []);
-    let result = tokio::time::timeout(std::time::Duration::from_secs(5), handover).await;
-    result.expect("the former member still has the piece");
+    fixture.wait_for_pieces(&[4], []).await;
+    fixture.wait_for_pieces(&[1, 2, 3], [1]).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -8,12 +8,17 @@ use piecelog_proto::NodeId;
 use piecelog_proto::checksum::compute_checksum;
 use piecelog_proto::cluster::NodeState;
 use piecelog_proto::membership::NodeChange;
-use piecelog_proto::storage::{FetchFragments, Fragment, FragmentStatus};
+use piecelog_proto::storage::{FetchParts, Fragment, FragmentStatus, PartKind};
 
 use crate::fixture::*;
 
 fn create_fragment(sequence: u64, offset: u32, length: u32) -> Fragment {
     Fragment { piece: create_piece_id(sequence), offset, length }
+}
+
+fn create_fetch(fragments: Vec<Fragment>) -> FetchParts {
+    let parts = fragments.into_iter().map(|fragment| (fragment, PartKind::Copy)).collect();
+    FetchParts { parts, min_length: u32::MAX }
 }
 
 /// Changes one byte in each record of a stored piece. An upload that overlaps with the piece's repair
@@ -39,7 +44,7 @@ async fn a_fetch_returns_the_fragments_that_exist() {
     let fixture = Fixture::start(3).await;
     fixture.upload_pieces([1], &[1]).await;
     let fragments = vec![create_fragment(0, 0, 1), create_fragment(1, 4090, 20)];
-    let response = fixture.call_node(1, FetchFragments { fragments }, Bytes::new()).await.unwrap();
+    let response = fixture.call_node(1, create_fetch(fragments), Bytes::new()).await.unwrap();
     let data = create_piece_data(1).slice(4090..4110);
     let found = FragmentStatus::Found { checksum: compute_checksum(&data) };
     assert_eq!(response, (vec![FragmentStatus::NotFound, found], data));
@@ -52,7 +57,7 @@ async fn a_fetch_past_a_limit_is_rejected() {
         (1, 4097, "fragment count 4097 exceeds the limit 4096"),
         (u32::MAX, 2, "total fragment length 8589934590 exceeds the limit 8388608"),
     ] {
-        let request = FetchFragments { fragments: vec![create_fragment(0, 0, length); count] };
+        let request = create_fetch(vec![create_fragment(0, 0, length); count]);
         let error = fixture.call_node(1, request, Bytes::new()).await.unwrap_err();
         assert_eq!(error.to_string(), expected);
     }

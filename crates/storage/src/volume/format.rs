@@ -73,15 +73,15 @@ pub(super) struct Entry {
     /// Its encoding omits the shard.
     info: PieceInfo,
     shard: Option<Shard>,
-    /// Orders the batches of a store. Of two shards of one piece, recovery keeps the later.
-    pub put_number: u64,
+    /// Formats 2 and 3 stored the number of the batch here.
+    reserved: u64,
     /// The offset of the first row in the concatenated payloads of the table and the headers.
     pub offset: u32,
 }
 
 impl Entry {
-    pub fn new(info: PieceInfo, put_number: u64) -> Self {
-        Self { info, shard: info.shard, put_number, offset: 0 }
+    pub fn new(info: PieceInfo) -> Self {
+        Self { info, shard: info.shard, reserved: 0, offset: 0 }
     }
 
     pub fn get_info(&self) -> PieceInfo {

@@ -204,7 +204,6 @@ impl VolumeLoader {
         content.written_bytes =
             get_block_offset(volume.block_count).saturating_sub(content.overhead_bytes);
         content.pieces = volume.list_pieces(ContainerId::default());
-        content.put_numbers = volume.records.iter().map(|record| record.entry.put_number).collect();
         content.layout = Some(volume.layout.clone());
         content.open_volume = is_open.then_some(volume);
         Ok(content)

@@ -245,10 +245,9 @@ impl Volume {
         writeback: Writeback,
     ) -> io::Result<usize> {
         let (mut writes, mut records) = (WriteList::default(), Vec::new());
-        let (put_number, mut header_size) =
-            (self.disk.allocate_put_number(), MetadataSize::default());
+        let mut header_size = MetadataSize::default();
         for piece in pieces {
-            let (entry, mut size) = (Entry::new(piece.compute_info(), put_number), self.size);
+            let (entry, mut size) = (Entry::new(piece.compute_info()), self.size);
             size.add_entry(&entry);
             header_size.add_entry(&entry);
             let metadata_count = header_size.count_header_blocks() + size.count_sealing_blocks();

@@ -10,7 +10,9 @@ use piecelog_segment::{ALIGNMENT_BYTES, Durability, FIRST_BATCH_OFFSET, SegmentD
 use piecelog_sim_platform::DiskFaults;
 use piecelog_storage::{PieceError, PieceStore, StoreOptions};
 
-use crate::fixture::{Fixture, Setup, build_id, build_piece_with_length, wait_for_cleaner};
+use crate::fixture::{
+    Fixture, Setup, build_copy_id, build_id, build_piece_with_length, wait_for_cleaner,
+};
 
 /// Writes pieces 0 to 2 in separate batches of three blocks, and returns the path of their segment.
 async fn write_three_batches(fixture: &mut Fixture) -> PathBuf {
@@ -47,7 +49,7 @@ fn an_unreadable_block_costs_only_its_pieces_at_startup() {
             assert!(fixture.store.has_lost_pieces());
             let mut damaged_numbers = Vec::new();
             for number in 0..3 {
-                if fixture.store.read_piece(build_id(number)).await.is_err() {
+                if fixture.store.read_piece(build_copy_id(number)).await.is_err() {
                     damaged_numbers.push(number);
                     fixture.put_piece(build_piece_with_length(number, 10_000)).await.unwrap();
                 }
@@ -66,7 +68,7 @@ fn an_unreadable_block_costs_only_its_pieces_at_startup() {
 async fn repair_pieces(fixture: &mut Fixture) -> usize {
     let mut repaired_count = 0;
     for piece in fixture.expected.clone().into_values() {
-        if let Err(error) = fixture.store.read_piece(piece.id).await {
+        if let Err(error) = fixture.store.read_piece(piece.get_part_id()).await {
             assert!(error == PieceError::Corrupt || fixture.store.has_lost_pieces(), "{error}");
             fixture.put_piece(piece).await.unwrap();
             repaired_count += 1;
@@ -144,7 +146,7 @@ fn a_corrupt_piece_stays_listed_until_it_is_replaced() {
 
             fixture.restart_process().await;
             wait_for_cleaner().await;
-            let info = fixture.store.get_piece_info(build_id(0)).unwrap();
+            let info = fixture.store.get_part_info(build_copy_id(0)).unwrap();
             assert_eq!(fixture.store.list_corrupt_pieces(), [info]);
             assert_eq!(fixture.store.list_pieces(info.storage_group, None, 10), [info]);
 
@@ -197,7 +199,7 @@ fn a_piece_length_beyond_its_batch_counts_as_corruption() {
 
             fixture.restart_process().await;
             assert!(fixture.store.has_lost_pieces());
-            assert_eq!(fixture.store.get_piece_info(build_id(0)), None);
+            assert_eq!(fixture.store.get_part_info(build_copy_id(0)), None);
         });
     }
 }
@@ -211,7 +213,7 @@ fn a_transient_read_error_destroys_nothing() {
             disk.set_faults(DiskFaults { read_error_rate: 1.0, ..DiskFaults::default() });
             fixture.delete_pieces(|number| number % 2 == 0);
             wait_for_cleaner().await;
-            assert_eq!(fixture.store.read_piece(build_id(1)).await, Err(PieceError::Corrupt));
+            assert_eq!(fixture.store.read_piece(build_copy_id(1)).await, Err(PieceError::Corrupt));
             disk.set_faults(DiskFaults::default());
             fixture.verify_pieces().await;
         });
@@ -228,16 +230,17 @@ fn unverified_fragments_carry_checksums_that_expose_corruption() {
                     (Fragment { piece: build_id(number), offset, length }, None)
                 },
             );
-            let (statuses, sources) = fixture.store.open_fragments(&fragments, 100).await.unwrap();
+            let results = fixture.store.open_fragments(&fragments, 100).await.unwrap();
+            let (statuses, sources): (Vec<_>, Vec<_>) = results.into_iter().unzip();
             assert!(matches!(
                 statuses[1..3],
                 [FragmentStatus::Found { .. }, FragmentStatus::NotFound]
             ));
-            for (status_index, source_index, is_intact) in [(0, 0, false), (3, 2, true)] {
+            for (index, is_intact) in [(0, false), (3, true)] {
                 let (FragmentStatus::Unverified { checksums, .. }, DataSource::File(range)) =
-                    (&statuses[status_index], &sources[source_index])
+                    (&statuses[index], &sources[index][0])
                 else {
-                    panic!("fragment {status_index} was copied");
+                    panic!("fragment {index} was copied");
                 };
                 let chunks = range.file.read_at(range.offset, range.length).await.unwrap();
                 assert_eq!(verify_chunks(&chunks, checksums), is_intact);

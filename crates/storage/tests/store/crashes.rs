@@ -6,7 +6,7 @@ use piecelog_sim_platform::DiskFaults;
 use piecelog_storage::{PieceError, PutCause};
 use tokio::time::{sleep, timeout};
 
-use crate::fixture::{Fixture, Setup, VOLUME_BYTES, build_id, build_piece, wait_for_cleaner};
+use crate::fixture::{Fixture, Setup, VOLUME_BYTES, build_copy_id, build_piece, wait_for_cleaner};
 
 /// Returns false if the cleaner finished in fewer than `step` disk operations.
 fn cut_power_during_cleaning(setup: Setup, prepare: impl AsyncFn(&mut Fixture), step: u64) -> bool {
@@ -107,7 +107,7 @@ fn acknowledged_pieces_survive_write_errors_and_crashes() {
                 fixture.restart_process().await;
                 fixture.verify_pieces().await;
                 for number in unacknowledged {
-                    let result = fixture.store.read_piece(build_id(number)).await;
+                    let result = fixture.store.read_piece(build_copy_id(number)).await;
                     assert!(
                         result == Err(PieceError::NotFound) || result == Ok(build_piece(number))
                     );
@@ -126,8 +126,8 @@ fn slow_reads_are_exact_while_their_segments_are_recycled() {
     setup.run(1, async |mut fixture| {
         assert_eq!(fixture.put_pieces(0..100).await, []);
         fixture.delete_pieces(|number| number % 2 == 0);
-        let mut read = Box::pin(fixture.store.read_piece(build_id(1)));
-        fixture.store.read_piece(build_id(1)).await.unwrap();
+        let mut read = Box::pin(fixture.store.read_piece(build_copy_id(1)));
+        fixture.store.read_piece(build_copy_id(1)).await.unwrap();
         assert!(futures::poll!(&mut read).is_pending());
         for number in 100..1000 {
             fixture.store.put_piece(build_piece(number)).await.unwrap();

@@ -10,7 +10,7 @@ use piecelog_proto::checksum::{CHUNK_BYTES, compute_chunk_checksums};
 use piecelog_proto::shard::{ChunkRanges, Shard};
 use piecelog_proto::{ErrorKind, GroupId, LeaseId, PieceId, RpcError, Sequence, StorageGroupId};
 use piecelog_sim_platform::{DiskFaults, Machine, Simulation};
-use piecelog_storage::{Piece, PieceStore, StoreOptions};
+use piecelog_storage::{PartId, Piece, PieceStore, StoreOptions};
 use rand::rngs::SmallRng;
 use rand::{Rng, RngCore, SeedableRng};
 
@@ -19,6 +19,10 @@ pub const VOLUME_BYTES: u64 = 1 << 20;
 
 pub fn build_id(number: u64) -> PieceId {
     PieceId { group: GroupId(1), lease: LeaseId(number % 3), sequence: Sequence(number) }
+}
+
+pub fn build_copy_id(number: u64) -> PartId {
+    PartId { piece: build_id(number), slot: None }
 }
 
 pub fn build_piece_with_length(number: u64, length: usize) -> Piece {
@@ -167,14 +171,14 @@ impl Fixture {
                 actual.released.union(&piece.released) == piece.released
                     && actual == erase_chunks(piece, &actual.released)
             };
-            let actual = self.store.read_piece(piece.id).await;
+            let actual = self.store.read_piece(piece.get_part_id()).await;
             assert_eq!(actual.map(is_expected), Ok(true), "piece {}", piece.id);
         }
         for storage_group in self.store.list_storage_groups() {
             for info in self.store.list_pieces(storage_group, None, usize::MAX) {
                 if !self.expected.contains_key(&info.id.sequence.0) {
                     assert_eq!(
-                        self.store.read_piece(info.id).await.err(),
+                        self.store.read_piece(info.get_part_id()).await.err(),
                         None,
                         "piece {}",
                         info.id
@@ -184,5 +188,13 @@ impl Fixture {
         }
         assert_eq!(self.store.list_corrupt_pieces(), []);
         assert!(!self.store.has_lost_pieces());
+    }
+}
+
+/// Fails unless the store has exactly the `expected` parts of their piece.
+pub async fn check_parts(fixture: &Fixture, expected: &[Piece]) {
+    assert_eq!(fixture.store.list_parts(expected[0].id).len(), expected.len());
+    for part in expected {
+        assert_eq!(fixture.store.read_piece(part.get_part_id()).await.as_ref(), Ok(part));
     }
 }

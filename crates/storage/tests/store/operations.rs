@@ -6,7 +6,9 @@ use piecelog_proto::storage::{Fragment, FragmentStatus};
 use piecelog_proto::{ErrorKind, RpcError, StorageGroupId};
 use piecelog_storage::{PieceError, PutCause};
 
-use crate::fixture::{Setup, build_id, build_piece, build_piece_with_length, get_error_kind};
+use crate::fixture::{
+    Setup, build_copy_id, build_id, build_piece, build_piece_with_length, get_error_kind,
+};
 
 #[test]
 fn fragments_match_the_written_bytes() {
@@ -38,7 +40,7 @@ fn invalid_requests_are_rejected() {
         assert_eq!(get_error_kind(fixture.put_piece(damaged_piece).await), ErrorKind::Corruption);
         let result = fixture.put_piece(build_piece_with_length(0, MAX_PIECE_BYTES + 1)).await;
         assert_eq!(get_error_kind(result), ErrorKind::InvalidArgument);
-        assert_eq!(fixture.store.read_piece(build_id(0)).await, Err(PieceError::NotFound));
+        assert_eq!(fixture.store.read_piece(build_copy_id(0)).await, Err(PieceError::NotFound));
 
         fixture.put_piece(build_piece_with_length(0, 100)).await.unwrap();
         for (offset, length) in [(0, 101), (101, 0), (u32::MAX, 2)] {
@@ -63,7 +65,7 @@ fn a_known_id_accepts_only_the_same_content() {
             );
             assert_eq!((results.0, results.2), (Ok(()), Ok(())));
             assert_eq!(get_error_kind(results.1), ErrorKind::InvalidArgument);
-            assert_eq!(fixture.store.read_piece(piece.id).await.as_ref(), Ok(&piece));
+            assert_eq!(fixture.store.read_piece(piece.get_part_id()).await.as_ref(), Ok(&piece));
             assert_eq!(fixture.store.get_statistics().piece_bytes, 5000);
             fixture.restart_process().await;
         }

@@ -17,9 +17,15 @@ use crate::fixture::{
 const FIXED_BYTES: u64 = 8 * SEGMENT_BYTES;
 const FULL_DISK_BYTES: u64 = 32 << 20;
 
+/// Returns the space of all files except the list of disks.
+fn count_container_bytes(fixture: &Fixture) -> u64 {
+    let disk = fixture.machine.disk();
+    disk.count_used_bytes() - disk.read_file("/pieces/disks".as_ref()).len() as u64
+}
+
 fn assert_usage_at_most(fixture: &Fixture, max_ratio: f64) {
     let piece_bytes = fixture.store.get_statistics().piece_bytes;
-    let used_bytes = fixture.machine.disk().count_used_bytes();
+    let used_bytes = count_container_bytes(fixture);
     let max_bytes = (piece_bytes as f64 * max_ratio) as u64 + FIXED_BYTES;
     assert!(used_bytes <= max_bytes, "used_bytes {used_bytes} for piece_bytes {piece_bytes}");
 }
@@ -59,7 +65,7 @@ fn a_large_piece_in_a_segment_returns_its_released_chunks() {
             // Only a release that follows the move shows that the chunks are still dead.
             let piece = build_piece_with_length(number, 200_000);
             assert!(
-                fixture.store.read_piece(piece.id).await == Ok(piece),
+                fixture.store.read_piece(piece.get_part_id()).await == Ok(piece),
                 "piece {number} is not whole"
             );
             fixture.release_chunks(number, 1..60);
@@ -85,7 +91,7 @@ fn assert_garbage_returns(seed: u64, put_pieces: impl AsyncFn(&mut Fixture, Rang
             assert_usage_at_most(&fixture, 1.2);
             fixture.verify_pieces().await;
             let statistics = fixture.store.get_statistics();
-            assert_eq!(statistics.used_bytes, fixture.machine.disk().count_used_bytes());
+            assert_eq!(statistics.used_bytes, count_container_bytes(&fixture));
             wait_for_cleaner().await;
             assert_eq!(fixture.store.get_statistics(), statistics, "the cleaner keeps running");
         }

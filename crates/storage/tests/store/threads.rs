@@ -38,7 +38,9 @@ fn a_release_frees_no_live_chunk_of_a_copy_that_replaces_a_shard() {
             result.unwrap();
         });
         store.release_chunks(id, &dead_chunks);
-        let actual = runtime.block_on(store.read_piece(id)).unwrap();
+        let actual = runtime
+            .block_on(store.read_piece(piecelog_storage::PartId { piece: id, slot: None }))
+            .unwrap();
         assert_eq!(actual.released, dead_chunks, "piece {id}");
         assert!(actual.data[..4 * CHUNK_BYTES] == copy.data[..4 * CHUNK_BYTES], "piece {id}");
     }

@@ -6,16 +6,16 @@ use piecelog_runtime::FileSystem;
 use piecelog_storage::PieceError;
 use tokio::time::{Instant, sleep};
 
-use crate::fixture::{Fixture, Setup, build_id, build_piece, wait_for_cleaner};
+use crate::fixture::{Fixture, Setup, build_copy_id, build_id, build_piece, wait_for_cleaner};
 
 /// Verifies every expected piece, replaces those that fail as repair would, and returns their number.
 async fn verify_and_repair_pieces(fixture: &mut Fixture) -> usize {
     let (start_time, mut corrupt_count) = (Instant::now(), 0);
     for piece in fixture.expected.clone().into_values() {
-        if let Err(error) = fixture.store.verify_piece(piece.id, start_time).await {
+        if let Err(error) = fixture.store.verify_piece(piece.get_part_id(), start_time).await {
             assert_eq!(error, PieceError::Corrupt);
             // Repair first asks the node itself, whose page cache may have the piece.
-            fixture.store.read_piece(piece.id).await.ok();
+            fixture.store.read_piece(piece.get_part_id()).await.ok();
             fixture.put_piece(piece).await.unwrap();
             corrupt_count += 1;
         }
@@ -27,7 +27,7 @@ async fn assert_pieces_survive_reboot(fixture: &mut Fixture) {
     fixture.machine.cut_power();
     fixture.restart_process().await;
     for piece in fixture.expected.values() {
-        let result = fixture.store.read_piece(piece.id).await;
+        let result = fixture.store.read_piece(piece.get_part_id()).await;
         assert_eq!(result.map(|actual| actual == *piece), Ok(true), "piece {}", piece.id);
     }
 }
@@ -80,7 +80,7 @@ fn verification_reports_nothing_while_files_are_sealed_and_reused() {
             let verify = async {
                 for number in (0..1500).cycle() {
                     assert_ne!(
-                        store.verify_piece(build_id(number), Instant::now()).await.err(),
+                        store.verify_piece(build_copy_id(number), Instant::now()).await.err(),
                         Some(PieceError::Corrupt)
                     );
                     if number == 0 {

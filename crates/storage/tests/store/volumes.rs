@@ -2,16 +2,16 @@
 
 use std::time::Duration;
 
+use piecelog_proto::ErrorKind;
 use piecelog_proto::checksum::CHUNK_BYTES;
 use piecelog_proto::storage::{Fragment, FragmentStatus};
-use piecelog_proto::{ErrorKind, RpcError};
 use piecelog_sim_platform::DiskFaults;
-use piecelog_storage::{PieceError, PutCause};
+use piecelog_storage::PieceError;
 use tokio::time::sleep;
 
 use crate::fixture::{
-    Fixture, Setup, VOLUME_BYTES, build_id, build_piece_with_length, build_shard, get_error_kind,
-    wait_for_cleaner,
+    Fixture, Setup, VOLUME_BYTES, build_copy_id, build_id, build_piece_with_length, build_shard,
+    check_parts, get_error_kind, wait_for_cleaner,
 };
 
 const SHARD_PIECE_BYTES: u32 = 100_000;
@@ -178,32 +178,36 @@ fn released_chunks_are_not_found_and_return_their_space() {
             [8182, 8183].map(|offset| (Fragment { piece: build_id(0), offset, length: 10 }, None));
         let (statuses, _) = fixture.store.read_fragments(&fragments).await.unwrap();
         assert!(matches!(statuses[..], [FragmentStatus::Found { .. }, FragmentStatus::NotFound]));
-        assert_eq!(fixture.store.read_chunks(build_id(0), 45..47).await, Err(PieceError::NotFound));
+        assert_eq!(
+            fixture.store.read_chunks(build_copy_id(0), 45..47).await,
+            Err(PieceError::NotFound)
+        );
 
         // Repair stores what another member has read.
-        let piece = fixture.store.read_piece(build_id(0)).await.unwrap();
+        let piece = fixture.store.read_piece(build_copy_id(0)).await.unwrap();
         fixture.delete_pieces(|number| number == 0);
         fixture.store.put_piece(piece.clone()).await.unwrap();
-        assert_eq!(fixture.store.read_piece(piece.id).await, Ok(piece));
+        assert_eq!(fixture.store.read_piece(piece.get_part_id()).await, Ok(piece));
         assert_eq!(fixture.store.get_statistics().piece_bytes, retained_bytes);
     });
 }
 
 #[test]
-fn the_last_slot_stays_after_a_restart_and_a_copy_replaces_it() {
+fn the_shards_of_all_slots_stay_after_a_restart_until_a_copy_replaces_them() {
     for seed in 0..10 {
         let setup = Setup { directories: vec!["/a".into(), "/b".into()], ..Setup::default() };
         setup.run(seed, async |mut fixture| {
-            for (round, slot) in (0..).zip([5, 0, 3, 1, 5]) {
-                let first_number = 1 + 50 * round;
+            let shards = [5, 0, 3, 1].map(|slot| build_shard(0, slot, SHARD_PIECE_BYTES));
+            for (round, shard) in shards.iter().enumerate() {
+                let first_number = 1 + 50 * round as u64;
                 assert_eq!(fixture.put_pieces(first_number..first_number + seed * 5).await, []);
-                fixture.delete_pieces(|number| number == 0 && round % 2 == 0);
-                fixture.put_piece(build_shard(0, slot, SHARD_PIECE_BYTES)).await.unwrap();
+                fixture.put_piece(shard.clone()).await.unwrap();
                 fixture.machine.cut_power();
                 fixture.restart_process().await;
                 fixture.verify_pieces().await;
+                check_parts(&fixture, &shards[..=round]).await;
                 let fragment = Fragment { piece: build_id(0), offset: 0, length: 10 };
-                let fragments = [Some(slot), Some(2), None].map(|slot| (fragment, slot));
+                let fragments = [Some(5), Some(2), None].map(|slot| (fragment, slot));
                 let (statuses, _) = fixture.store.read_fragments(&fragments).await.unwrap();
                 assert!(matches!(
                     statuses[..],
@@ -214,61 +218,58 @@ fn the_last_slot_stays_after_a_restart_and_a_copy_replaces_it() {
                     ]
                 ));
             }
-            fixture
-                .put_piece(build_piece_with_length(0, SHARD_PIECE_BYTES as usize))
-                .await
-                .unwrap();
+            fixture.store.delete_parts([shards[0].get_part_id()]);
+            check_parts(&fixture, &shards[1..]).await;
+            let copy = build_piece_with_length(0, SHARD_PIECE_BYTES as usize);
+            fixture.put_piece(copy.clone()).await.unwrap();
+            check_parts(&fixture, &[copy]).await;
             let result = fixture.put_piece(build_shard(0, 1, SHARD_PIECE_BYTES)).await;
             assert_eq!(get_error_kind(result), ErrorKind::InvalidArgument);
             fixture.restart_process().await;
             fixture.verify_pieces().await;
+            fixture.delete_pieces(|number| number == 0);
+            assert_eq!(fixture.store.list_parts(build_id(0)), []);
         });
     }
 }
 
 #[test]
-fn the_last_slot_stays_if_the_cleaner_moves_an_earlier_one_meanwhile() {
+fn both_slots_stay_if_the_cleaner_moves_one_during_the_put_of_the_other() {
     let mut moved_count = 0;
     for step in 0..60 {
         Setup::default().run(step, async |mut fixture| {
             let disk = fixture.machine.disk().clone();
-            fixture.put_piece(build_shard(0, 1, SHARD_PIECE_BYTES)).await.unwrap();
+            let shards = [1, 2].map(|slot| build_shard(0, slot, SHARD_PIECE_BYTES));
+            fixture.put_piece(shards[0].clone()).await.unwrap();
             disk.update_faults(|faults| faults.write_error_rate = 1.0);
             fixture.put_piece(build_shard(1, 1, SHARD_PIECE_BYTES)).await.unwrap_err();
             disk.set_faults(DiskFaults::default());
             fixture.put_piece(build_shard(1, 1, SHARD_PIECE_BYTES)).await.unwrap();
             disk.wait_for_operation_count(disk.count_operations() + step / 2).await;
-            while let Err(error) = fixture.put_piece(build_shard(0, 2, SHARD_PIECE_BYTES)).await {
-                assert_eq!(error, RpcError::Overloaded);
-                sleep(Duration::from_millis(1)).await;
-            }
+            fixture.put_piece(shards[1].clone()).await.unwrap();
             sleep(Duration::from_secs(1)).await;
             moved_count += u32::from(fixture.store.get_statistics().moved_bytes > 0);
             fixture.restart_process().await;
             fixture.verify_pieces().await;
+            check_parts(&fixture, &shards).await;
         });
     }
     assert!(moved_count >= 30, "the cleaner moved the shard in {moved_count} runs");
 }
 
 #[test]
-fn a_slot_that_returns_supersedes_its_own_earlier_shard() {
-    for seed in 0..40 {
-        let setup = Setup { directories: vec!["/a".into(), "/b".into()], ..Setup::default() };
-        setup.run(seed, async |mut fixture| {
-            // The other pieces open the volumes of both disks and causes in a random order.
-            for (number, slot) in (1..9).map(|number| (number, 0)).chain([(0, 1), (0, 2), (0, 1)]) {
-                let cause =
-                    fixture.simulation.random.choose_value(&[PutCause::Upload, PutCause::Repair]);
-                let piece = build_shard(number, slot, SHARD_PIECE_BYTES);
-                fixture.store.submit_put(piece.clone(), cause, Result::unwrap);
-                fixture.expected.insert(number, piece);
-                fixture.store.flush().await;
-            }
-            fixture.restart_process().await;
-            fixture.verify_pieces().await;
-        });
-    }
+fn a_listing_names_a_piece_with_several_shards_once() {
+    Setup::default().run(1, async |mut fixture| {
+        // These pieces share their storage group and their lease.
+        for (number, slot) in [(0, 1), (15, 2), (15, 1), (30, 2), (45, 1)] {
+            fixture.put_piece(build_shard(number, slot, SHARD_PIECE_BYTES)).await.unwrap();
+        }
+        let storage_group = fixture.expected[&0].storage_group;
+        let pieces = fixture.store.list_pieces(storage_group, Some(build_id(0)), 3);
+        assert_eq!(Vec::from_iter(pieces.iter().map(|info| info.id)), [15, 30, 45].map(build_id));
+        let pieces = fixture.store.list_partition((storage_group, Some(1)), Some(build_id(0)), 3);
+        assert_eq!(pieces, [15, 45].map(build_id));
+    });
 }
 
 #[test]
@@ -290,14 +291,16 @@ fn a_flipped_bit_anywhere_in_a_volume_is_harmless_or_reported() {
                 }
             }
             fixture.expected.remove(&12);
-            let (path, length) = random.choose_value(&disk.list_files());
+            let mut files = disk.list_files();
+            files.retain(|(path, _)| !path.ends_with("disks"));
+            let (path, length) = random.choose_value(&files);
             let block_offset = random.sample_range(0..length / 4096) * 4096;
             disk.flip_bit(&path, block_offset + random.sample_range(4064..4160) % 4096);
             fixture.restart_process().await;
 
             let mut outcome = 0;
             for piece in fixture.expected.clone().into_values() {
-                match fixture.store.read_piece(piece.id).await {
+                match fixture.store.read_piece(piece.get_part_id()).await {
                     Ok(actual) => assert_eq!(actual, piece),
                     Err(PieceError::Corrupt) => outcome = 1,
                     Err(error) => {
@@ -327,8 +330,8 @@ fn slow_reads_are_exact_while_their_volume_is_sealed_and_reused() {
         let store = &fixture.store;
         let mut reads = Vec::new();
         for number in 0..100 {
-            store.read_piece(build_id(number)).await.unwrap();
-            let mut read = Box::pin(store.read_piece(build_id(number)));
+            store.read_piece(build_copy_id(number)).await.unwrap();
+            let mut read = Box::pin(store.read_piece(build_copy_id(number)));
             assert!(futures::poll!(&mut read).is_pending());
             reads.push(read);
         }

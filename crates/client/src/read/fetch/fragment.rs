@@ -93,7 +93,9 @@ impl<'a> FragmentRead<'a> {
             return Queries::new();
         }
         let is_coded = self.group.scheme.is_coded();
-        let holders = self.group.list_memberships().flat_map(|membership| &membership.members);
+        let rate_source =
+            |(&node, slot)| Some((self.rate_stripe_source(node, slot)?, rank(node)?, slot));
+        let holders = self.group.list_memberships().flat_map(|epoch| epoch.members.iter().zip(0..));
         let choose_holder = |kind| {
             let nodes = self.group.list_memberships().flat_map(|membership| match kind {
                 PartKind::Slot(slot) => &membership.members[usize::from(slot)..][..1],
@@ -103,16 +105,17 @@ impl<'a> FragmentRead<'a> {
             let best = unasked.filter_map(|&node| rank(node)).max()?;
             (best.is_healthy || !is_coded).then_some(Query { node: best.node, kind })
         };
-        let is_decoding = self.queries.iter().any(|(query, _)| query.kind == PartKind::Stripes);
+        let is_decoding = self.queries.iter().any(|(query, _)| query.kind.is_stripes());
         match self.list_uncovered_parts().map(choose_holder).collect() {
             Some(queries) if !is_decoding => queries,
             _ if !is_coded => Queries::new(),
-            _ => (holders.filter_map(|&node| Some((self.rate_stripe_source(node)?, rank(node)?))))
+            _ => holders
+                .filter_map(rate_source)
                 .sorted()
                 .rev()
                 .dedup()
                 .take(self.count_uncovered_shards())
-                .map(|(_, rank)| Query { node: rank.node, kind: PartKind::Stripes })
+                .map(|(_, rank, slot)| Query { node: rank.node, kind: PartKind::Stripes(slot) })
                 .collect(),
         }
     }
@@ -128,7 +131,7 @@ impl<'a> FragmentRead<'a> {
         self.queries.iter().filter(|query| query.1 == state).count()
     }
 
-    /// Returns whether `query` must be sent again. The node verifies the data this time, and so
+    /// Returns whether `query` must be sent again. After a mismatch, the node verifies the data, and so
     /// learns whether it must repair it.
     pub(super) fn record_result(
         &mut self,
@@ -142,6 +145,7 @@ impl<'a> FragmentRead<'a> {
             }
             Err(FragmentError::NotFound) => QueryState::NotFound,
             Err(FragmentError::Corrupt) => QueryState::Corrupt,
+            Err(FragmentError::Delayed) => return !self.is_complete(),
             Err(FragmentError::Mismatch) => {
                 self.needs_verification = true;
                 return true;
@@ -202,20 +206,27 @@ impl<'a> FragmentRead<'a> {
     fn extract_part(&mut self, slot: u8, chunks: &Bytes) {
         if self.parts.get(usize::from(slot)) == Some(&None) {
             let range = self.locate_bytes(PartKind::Slot(slot));
-            let start = (range.start - self.locate_bytes(PartKind::Stripes).start) as usize;
+            let start = (range.start - self.locate_bytes(PartKind::Stripes(slot)).start) as usize;
             let end = start + range.len();
             self.parts[usize::from(slot)] = (end <= chunks.len()).then(|| chunks.slice(start..end));
         }
     }
 
-    /// Returns `None` if `node` cannot supply stripes, and otherwise whether it is likely to. A node
-    /// that lacks the shard of its own slot may still hold that of an earlier slot.
-    fn rate_stripe_source(&self, node: NodeId) -> Option<bool> {
-        match self.queries.iter().rfind(|(query, _)| query.node == node) {
-            Some((Query { kind: PartKind::Stripes, .. }, _)) => None,
-            None | Some((_, QueryState::Open | QueryState::Delivered)) => Some(true),
+    /// Returns `None` if `node` cannot supply the stripes of `slot`, and otherwise whether it is likely to. A node
+    /// may hold the shard of an earlier slot, instead of that of its latest slot or beside it.
+    fn rate_stripe_source(&self, node: NodeId, slot: u8) -> Option<bool> {
+        let query = Query { node, kind: PartKind::Stripes(slot) };
+        match self.queries.iter().rfind(|(other, _)| other.node == node) {
+            _ if self.find_query(query).is_some() => None,
+            Some((_, QueryState::Slow | QueryState::Failed)) => None,
+            Some((other, _)) if other.kind.is_stripes() => Some(false),
+            Some((other, QueryState::Corrupt)) => {
+                (other.kind != PartKind::Slot(slot)).then_some(false)
+            }
             Some((_, QueryState::NotFound)) => Some(false),
-            Some((_, QueryState::Slow | QueryState::Corrupt | QueryState::Failed)) => None,
+            None | Some((_, QueryState::Open | QueryState::Delivered)) => {
+                Some(self.group.find_slot(node) == Some(slot.into()))
+            }
         }
     }
 
@@ -223,23 +234,25 @@ impl<'a> FragmentRead<'a> {
         let slots = self.parts.iter().positions(Option::is_none);
         slots
             .map(|slot| self.get_part_kind(slot as u8))
-            .filter(|&kind| self.count_open_queries(kind) == 0)
+            .filter(|&kind| self.count_open_queries(|other| other == kind) == 0)
     }
 
     /// Returns how many more shards a decode must ask for. It needs one beyond `data_count` if the
     /// delivered shards are inconsistent.
     fn count_uncovered_shards(&self) -> usize {
         let missing_count = self.parts.len().saturating_sub(self.count_source_slots()).max(1);
-        missing_count.saturating_sub(self.count_open_queries(PartKind::Stripes))
+        missing_count.saturating_sub(self.count_open_queries(PartKind::is_stripes))
     }
 
     fn count_source_slots(&self) -> usize {
         self.sources.iter().map(|source| source.shard.slot).sorted().dedup().count()
     }
 
-    fn count_open_queries(&self, kind: PartKind) -> usize {
+    fn count_open_queries(&self, is_counted: impl Fn(PartKind) -> bool) -> usize {
         let queries = self.queries.iter();
-        queries.filter(|&&(query, state)| query.kind == kind && state == QueryState::Open).count()
+        queries
+            .filter(|&&(query, state)| is_counted(query.kind) && state == QueryState::Open)
+            .count()
     }
 
     fn find_query(&self, query: Query) -> Option<usize> {
@@ -260,7 +273,7 @@ impl<'a> FragmentRead<'a> {
         match kind {
             PartKind::Copy => span,
             PartKind::Slot(slot) => self.get_striping().locate_span(&span, slot),
-            PartKind::Stripes => {
+            PartKind::Stripes(_) => {
                 let stripes = self.get_striping().find_stripes(&span);
                 stripes.start * CHUNK_BYTES as u32..stripes.end * CHUNK_BYTES as u32
             }

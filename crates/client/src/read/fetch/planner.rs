@@ -54,12 +54,9 @@ impl Batch {
             && self.entries.len() < MAX_FETCH_FRAGMENTS
     }
 
-    /// Returns each query and its fragment index, in the order in which the node answers them.
+    /// Returns each query and its fragment index.
     fn list_queries(&self) -> impl Iterator<Item = (usize, Query)> {
-        let select = |is_last| {
-            self.entries.iter().filter(move |entry| (entry.1 == PartKind::Stripes) == is_last)
-        };
-        let entries = select(false).chain(select(true));
+        let entries = self.entries.iter();
         entries.map(|&(index, kind)| (index, Query { node: self.node, kind }))
     }
 }

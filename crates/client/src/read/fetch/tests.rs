@@ -5,7 +5,7 @@ use itertools::Itertools;
 use piecelog_erasure::{ShardData, encode_piece};
 use piecelog_proto::NodeId;
 use piecelog_proto::checksum::{CHUNK_BYTES, compute_checksum, compute_chunk_checksums};
-use piecelog_proto::storage::{Fragment, StripeHeader};
+use piecelog_proto::storage::{Fragment, PartKind, StripeHeader};
 
 use super::*;
 use crate::peers::PeerTable;
@@ -42,12 +42,12 @@ impl Model {
             Ok(stored) => stored,
             Err(status) => return (Vec::from_iter(status.clone()), Bytes::new()),
         };
-        if kind != PartKind::Stripes && kind != PartKind::Slot(stored.shard.slot) {
+        if !kind.is_stripes() && kind != PartKind::Slot(stored.shard.slot) {
             return (vec![FragmentStatus::NotFound], Bytes::new());
         }
         let end = stored.data.len().min((offset + length) as usize);
         let data = stored.data.slice(offset as usize..end);
-        if kind != PartKind::Stripes {
+        if !kind.is_stripes() {
             return (vec![FragmentStatus::Found { checksum: compute_checksum(&data) }], data);
         }
         let checksums = compute_chunk_checksums(&data);
@@ -72,10 +72,8 @@ impl Model {
                 continue;
             }
             let queries = planner.list_requests(&batch).into_iter();
-            let (statuses, payloads): (Vec<_>, Vec<_>) = queries
-                .sorted_by_key(|&(_, kind)| kind == PartKind::Stripes)
-                .map(|query| self.answer_query(batch.node, query))
-                .unzip();
+            let (statuses, payloads): (Vec<_>, Vec<_>) =
+                queries.map(|query| self.answer_query(batch.node, query)).unzip();
             planner.record_response(&batch, (statuses.concat(), payloads.concat().into()));
             planner.replace_queries(&batch, &self.peers).map_err(|error| error.kind)?;
         }

@@ -3,11 +3,10 @@
 use std::task::{Context, Poll, ready};
 
 use bytes::Bytes;
-use futures::future::Either;
 use piecelog_erasure::{ShardData, encode_piece};
 use piecelog_proto::checksum::compute_chunk_checksums;
 use piecelog_proto::cluster::{ClusterMap, Endpoint};
-use piecelog_proto::storage::{UploadCause, UploadPart, UploadPiece};
+use piecelog_proto::storage::{UploadCause, UploadPart};
 use piecelog_proto::{NodeId, PieceId, RpcError, StorageGroupId};
 use piecelog_rpc::{Call, poll_first_ready};
 use tokio::time::Instant;
@@ -30,7 +29,7 @@ struct SlotRequest {
     endpoint: Endpoint,
     message: UploadPart,
     payload: Bytes,
-    call: Option<Either<Call<UploadPiece>, Call<UploadPart>>>,
+    call: Option<Call<UploadPart>>,
 }
 
 impl<'a> OpenAttempt<'a> {
@@ -47,14 +46,18 @@ impl<'a> OpenAttempt<'a> {
         let peers = session.peers.lock();
         let state = Attempt::new(storage_group, |node| peers.get_health(map, node));
         drop(peers);
-        // Before the upgrade step, some nodes may know only `UploadPiece`, which has no cause.
-        let cause = if map.has_format_version(2) { cause } else { UploadCause::Write };
         let build_request = |node, payload, checksums, shard| {
-            let upload = UploadPiece { piece, storage_group: group, epoch: state.epoch, checksums };
             let endpoint = map.get_endpoint(node).expect("the map lists every member of a group");
             SlotRequest {
                 endpoint,
-                message: UploadPart { upload, cause, shard },
+                message: UploadPart {
+                    piece,
+                    storage_group: group,
+                    epoch: state.epoch,
+                    checksums,
+                    cause,
+                    shard,
+                },
                 payload,
                 call: None,
             }
@@ -79,12 +82,7 @@ impl<'a> OpenAttempt<'a> {
         while let Some(slot) = self.state.take_due_request() {
             let SlotRequest { endpoint, message, payload, call } = &mut self.requests[slot];
             let payload = std::mem::take(payload);
-            *call = Some(match &*message {
-                UploadPart { upload, cause: UploadCause::Write, shard: None } => {
-                    Either::Left(pool.call_with_payload(endpoint, upload, payload, deadline))
-                }
-                _ => Either::Right(pool.call_with_payload(endpoint, message, payload, deadline)),
-            });
+            *call = Some(pool.call_with_payload(endpoint, &*message, payload, deadline));
         }
     }
 
@@ -98,17 +96,14 @@ impl<'a> OpenAttempt<'a> {
         let (slot, result) = ready!(poll_first_ready(calls, context));
         let (request, error) = (&mut self.requests[slot], result.err());
         request.call = None;
-        self.state.record_response(slot, request.message.upload.epoch, error.as_ref());
+        self.state.record_response(slot, request.message.epoch, error.as_ref());
         Poll::Ready((self.state.get_node(slot), error))
     }
 
     /// Cancels the requests that have not left the client yet.
     pub(super) fn withdraw_requests(&mut self) {
         for call in self.requests.drain(..).filter_map(|request| request.call) {
-            match call {
-                Either::Left(call) => call.withdraw(),
-                Either::Right(call) => call.withdraw(),
-            };
+            call.withdraw();
         }
     }
 }

@@ -15,7 +15,9 @@ pub struct Node {
     pub map_version: usize,
     pub first_epoch: Epoch,
     pub highest_upload_epoch: Epoch,
-    pub part: Option<Part>,
+    pub parts: BTreeSet<Part>,
+    /// The parts on the node's absent disk, if it has one.
+    pub absent_parts: Option<BTreeSet<Part>>,
     pub is_lost: bool,
     pub has_acknowledged: bool,
     /// By node. It is empty before the first listing of an epoch and after the last.
@@ -87,7 +89,10 @@ impl State {
         });
         let is_readable_without = |excluded: Option<&NodeId>| {
             let survivors = holders.iter().filter(|&id| Some(id) != excluded);
-            let parts = BTreeSet::from_iter(survivors.filter_map(|&id| self.node(id).part));
+            let parts = BTreeSet::from_iter(survivors.flat_map(|&id| {
+                let Node { parts, absent_parts, .. } = self.node(id);
+                parts.iter().chain(absent_parts.iter().flatten()).copied()
+            }));
             parts.first().is_some_and(|&part| match part {
                 Part::Copy => true,
                 Part::Shard { data_count, .. } => parts.len() >= data_count.into(),

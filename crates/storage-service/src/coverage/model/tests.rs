@@ -9,6 +9,7 @@ const REPLICATED: EpochModel = EpochModel {
     bug: None,
     max_change_count: 2,
     has_faults: true,
+    has_absent_disks: false,
     concurrent_member_count: 1,
 };
 /// 2+2 is the smallest code with the structure of 4+2: a quorum lacks one member, and a rebuild two.
@@ -18,6 +19,8 @@ const CODED: EpochModel = EpochModel {
     ..REPLICATED
 };
 const SLOT_CHANGES: EpochModel = EpochModel { max_change_count: 2, has_faults: false, ..CODED };
+const ABSENT_DISKS: EpochModel =
+    EpochModel { has_faults: false, has_absent_disks: true, ..REPLICATED };
 
 fn check_model(model: EpochModel) -> impl Checker<EpochModel> {
     let checker = model.checker().threads(4).spawn_dfs().join();
@@ -37,8 +40,15 @@ fn changes_of_a_coded_group_are_safe_and_live() {
 }
 
 #[test]
+fn changes_with_absent_disks_are_safe_and_live() {
+    check_model(ABSENT_DISKS).assert_properties();
+    check_model(EpochModel { has_absent_disks: true, ..CODED }).assert_properties();
+}
+
+#[test]
 #[ignore = "takes several minutes"]
 fn larger_models_are_safe_and_live() {
+    check_model(EpochModel { has_absent_disks: true, ..REPLICATED }).assert_properties();
     check_model(EpochModel { concurrent_member_count: 3, ..REPLICATED }).assert_properties();
     check_model(EpochModel { max_change_count: 3, ..REPLICATED }).assert_properties();
 }
@@ -64,8 +74,9 @@ fn every_planted_bug_is_detected() {
         (CODED, Bug::AcknowledgesWithoutParity),
         (CODED, Bug::SkipsWithoutProof),
         (CODED, Bug::NeverSkipsOrphans),
-        (SLOT_CHANGES, Bug::ChangesSlotOfHolder),
-        (SLOT_CHANGES, Bug::AcceptsDelayedUploadOfOtherSlot),
+        (SLOT_CHANGES, Bug::ReplacesShardOfOtherSlot),
+        (ABSENT_DISKS, Bug::IgnoresAbsentDisk),
+        (ABSENT_DISKS, Bug::ForgetsAbsentDiskEarly),
     ] {
         let checker = check_model(EpochModel { bug: Some(bug), ..model });
         assert!(!checker.discoveries().is_empty(), "{bug:?} was not detected");

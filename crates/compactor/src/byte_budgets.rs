@@ -10,16 +10,16 @@ use tokio::time::Instant;
 
 /// The bytes of each file, and the time at which they expire.
 #[derive(Default)]
-pub(crate) struct Credits(FxHashMap<FileId, (i64, Instant)>);
+pub(crate) struct ByteBudgets(FxHashMap<FileId, (i64, Instant)>);
 
-impl Credits {
-    pub fn has_credit(&self, file: FileId) -> bool {
+impl ByteBudgets {
+    pub fn has_budget(&self, file: FileId) -> bool {
         self.0.get(&file).is_some_and(|&(byte_count, _)| byte_count > 0)
     }
 
     pub fn add_bytes(&mut self, file: FileId, byte_count: i64, expiry_time: Instant) {
-        let credit = self.0.entry(file).or_insert((0, expiry_time));
-        *credit = (credit.0 + byte_count, expiry_time);
+        let budget = self.0.entry(file).or_insert((0, expiry_time));
+        *budget = (budget.0 + byte_count, expiry_time);
     }
 
     pub fn remove_expired(&mut self) {

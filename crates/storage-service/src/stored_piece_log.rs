@@ -8,7 +8,7 @@ use rustc_hash::FxHashMap;
 use tokio::time::Instant;
 
 #[derive(Default)]
-pub struct Arrivals {
+pub struct StoredPieceLog {
     /// The pieces that the reclaimer of each log group has not taken yet.
     unchecked: FxHashMap<GroupId, Vec<PieceId>>,
     recent: FxHashMap<StorageGroupId, RecentQueue>,
@@ -22,7 +22,7 @@ struct RecentQueue {
     entries: imbl::Vector<(Instant, PieceId)>,
 }
 
-impl Arrivals {
+impl StoredPieceLog {
     pub fn record_piece(&mut self, storage_group: StorageGroupId, piece: PieceId) {
         self.unchecked.entry(piece.group).or_default().push(piece);
         self.recent.entry(storage_group).or_default().entries.push_back((Instant::now(), piece));
@@ -32,9 +32,9 @@ impl Arrivals {
         self.unchecked.remove(&log_group).unwrap_or_default()
     }
 
-    pub fn get_end_cursor(&self, storage_group: StorageGroupId) -> u64 {
-        let queue = self.recent.get(&storage_group);
-        queue.map_or(0, |queue| queue.start_cursor + queue.entries.len() as u64)
+    pub fn get_end_cursor(&mut self, storage_group: StorageGroupId) -> u64 {
+        let queue = self.recent.entry(storage_group).or_default();
+        queue.start_cursor + queue.entries.len() as u64
     }
 
     /// Returns up to `max_count` pieces from `cursor` that are at least `min_age` old, or `None` if
@@ -52,6 +52,13 @@ impl Arrivals {
         let entries = (start_index..queue.entries.len()).map(|index| &queue.entries[index]);
         let entries = entries.take(max_count).take_while(|(time, _)| *time + min_age <= now);
         Some(entries.map(|&(_, piece)| piece).collect())
+    }
+
+    /// Makes every peer list all pieces again.
+    pub fn invalidate_cursors(&mut self) {
+        for RecentQueue { start_cursor, entries } in self.recent.values_mut() {
+            *start_cursor += std::mem::take(entries).len() as u64 + 1;
+        }
     }
 
     pub fn discard_older_than(&mut self, max_age: Duration) {
@@ -81,15 +88,18 @@ mod tests {
             lease: LeaseId(1),
             sequence: Sequence(number),
         });
-        let mut arrivals = Arrivals::default();
+        let mut stored_piece_log = StoredPieceLog::default();
         for piece in pieces {
             tokio::time::advance(SECOND).await;
-            arrivals.record_piece(GROUP, piece);
+            stored_piece_log.record_piece(GROUP, piece);
         }
-        assert_eq!(arrivals.list_recent(GROUP, 0, SECOND, 10).unwrap(), pieces[..2]);
-        arrivals.discard_older_than(SECOND);
-        assert_eq!(arrivals.list_recent(GROUP, 0, SECOND, 10), None);
-        assert_eq!(arrivals.list_recent(GROUP, 1, Duration::ZERO, 1).unwrap(), pieces[1..2]);
-        assert_eq!(arrivals.get_end_cursor(GROUP), 3);
+        assert_eq!(stored_piece_log.list_recent(GROUP, 0, SECOND, 10).unwrap(), pieces[..2]);
+        stored_piece_log.discard_older_than(SECOND);
+        assert_eq!(stored_piece_log.list_recent(GROUP, 0, SECOND, 10), None);
+        assert_eq!(
+            stored_piece_log.list_recent(GROUP, 1, Duration::ZERO, 1).unwrap(),
+            pieces[1..2]
+        );
+        assert_eq!(stored_piece_log.get_end_cursor(GROUP), 3);
     }
 }
