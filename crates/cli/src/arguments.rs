@@ -41,7 +41,7 @@ pub struct GlobalOptions {
     /// Print the result as JSON
     #[arg(long, global = true)]
     pub json: bool,
-    /// Time after which an operation stops retrying [default: 60s]
+    /// Time after which an operation stops retrying [default: 60s, and none for a running mount]
     #[arg(long, global = true, value_name = "DURATION", value_parser = parse_duration)]
     pub timeout: Option<Duration>,
     /// Format of the log on standard error; $PIECELOG_LOG sets its level

@@ -48,14 +48,23 @@ impl Client {
         access: ClusterAccess,
         options: ClientOptions,
     ) -> Result<Self> {
+        let client = Self::new_unconnected(environment, access, options)?;
+        client.router().fetch_first_map(client.session.compute_deadline()).await?;
+        Ok(client)
+    }
+
+    /// Like [`Self::connect`], for a caller that runs [`ClusterRouter::fetch_first_map`] itself.
+    pub fn new_unconnected(
+        environment: Environment,
+        access: ClusterAccess,
+        options: ClientOptions,
+    ) -> Result<Self> {
         let pool_options = PoolOptions {
             min_relay_node_count: options.min_relay_node_count,
             ..Default::default()
         };
         let pool = ConnectionPool::new(environment, &access, pool_options)?;
-        let client = Self::from_router(ClusterRouter::new(pool), options)?;
-        client.router().fetch_first_map(client.session.compute_deadline()).await?;
-        Ok(client)
+        Self::from_router(ClusterRouter::new(pool), options)
     }
 
     /// Uses the connections and the cluster map of `router`, such as those of a node.

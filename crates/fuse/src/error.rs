@@ -1,7 +1,12 @@
 //! Converts the client's errors to error numbers.
 
+use std::time::Duration;
+
 use fuser::Errno;
 use piecelog_client::{Error, ErrorKind};
+use tokio::time::{Instant, sleep};
+
+const ATTEMPT_INTERVAL: Duration = Duration::from_millis(250);
 
 pub(crate) type Result<T> = std::result::Result<T, Errno>;
 
@@ -38,4 +43,30 @@ pub(crate) fn convert_read_error(error: Error) -> Errno {
 /// expected entry, `ESTALE` makes the kernel resolve the path of its system call again.
 pub(crate) fn convert_namespace_error(error: Error) -> Errno {
     if error.kind == ErrorKind::Conflict { Errno::ESTALE } else { convert_error(error) }
+}
+
+/// Like [`convert_error`], for an attempt of [`repeat_attempts`].
+pub(crate) fn convert_attempt_error(error: Error) -> Errno {
+    if error.kind != ErrorKind::Unavailable {
+        return convert_error(error);
+    }
+    tracing::warn!("{error}");
+    Errno::EAGAIN
+}
+
+/// Repeats `attempt` while it fails with `EAGAIN`, which means that it had no effect, as when an outage
+/// has ended its lease. After `timeout`, it fails with `timeout_error`.
+pub(crate) async fn repeat_attempts<T, F: Future<Output = Result<T>>>(
+    timeout: Duration,
+    timeout_error: Errno,
+    mut attempt: impl FnMut() -> F,
+) -> Result<T> {
+    let deadline = Instant::now() + timeout;
+    loop {
+        match attempt().await {
+            Err(Errno::EAGAIN) if Instant::now() < deadline => sleep(ATTEMPT_INTERVAL).await,
+            Err(Errno::EAGAIN) => return Err(timeout_error),
+            result => return result,
+        }
+    }
 }

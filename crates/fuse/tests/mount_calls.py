@@ -4,9 +4,12 @@ import ctypes
 import errno
 import os
 import struct
-from contextlib import contextmanager
+import threading
+from contextlib import contextmanager, suppress
+from pathlib import Path
 
 import pytest
+from cluster_fixtures import wait_until
 
 MIB = 1 << 20
 WITHOUT_PTRACE = ["setpriv", "--bounding-set=-sys_ptrace"]
@@ -41,6 +44,21 @@ def expect_error(number):
     assert error.value.errno == number
 
 
+@contextmanager
+def open_failing(path, mode, *error_numbers):
+    """Open an unbuffered file of which a write will fail, so that its close must fail too."""
+    stream = open(path, mode, buffering=0)  # noqa: SIM115
+    try:
+        yield stream
+    except BaseException:
+        with suppress(OSError):
+            stream.close()
+        raise
+    with pytest.raises(OSError) as error:
+        stream.close()
+    assert error.value.errno in error_numbers
+
+
 def copy_range(source, path, offset, length):
     with path.with_name("copy").open("w+b") as target:
         os.copy_file_range(source, target.fileno(), length, offset, 0)
@@ -67,3 +85,28 @@ def submit_calls(command, descriptor, buffers, flags=0):
     assert call_kernel(SYS_IO_GETEVENTS, context, count, count, events, None) == count
     assert call_kernel(SYS_IO_DESTROY, context) == 0
     return [event[2] for event in events]
+
+
+def is_mounted(path):
+    """Unlike `Path.is_mount`, this sends no request to the mount."""
+    return f" {path} " in Path("/proc/self/mountinfo").read_text()
+
+
+def is_waiting_for_mount(thread_id):
+    """Return whether the thread is blocked in a FUSE request, or on a page that one will fill."""
+    function = Path(f"/proc/{thread_id}/wchan").read_text()
+    return any(name in function for name in ("request_wait", "fuse", "folio_wait", "page_bit"))
+
+
+def submit_blocked_call(executor, function, *arguments):
+    """Return the future of `function`, once that waits for a mount."""
+
+    def run_call():
+        thread_ids.append(threading.get_native_id())
+        return function(*arguments)
+
+    thread_ids = []
+    future = executor.submit(run_call)
+    wait_until(lambda: future.done() or thread_ids and is_waiting_for_mount(thread_ids[0]))
+    assert not future.done(), future.exception()
+    return future

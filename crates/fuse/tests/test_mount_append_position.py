@@ -43,14 +43,9 @@ def test_only_an_append_at_the_position_moves_it(path, file):
             assert stream.tell() == expected_position
 
 
-@pytest.mark.parametrize(
-    "launcher",
-    [[], STRACE, [*STRACE, "--seccomp-bpf", "--trace=exit"]],
-    ids=["untraced", "traced-calls", "traced-signals"],
-)
-def test_concurrent_appenders_learn_the_ends_of_their_records(paths, file, launcher):
+def test_concurrent_appenders_learn_the_ends_of_their_records(paths, file):
     script = 'script=$1; shift; for path; do "$0" -c "$script" "$path" & done; wait'
-    command = [*launcher, "sh", "-c", script, sys.executable, APPEND_AND_PRINT_ENDS, *paths * 2]
+    command = ["sh", "-c", script, sys.executable, APPEND_AND_PRINT_ENDS, *paths * 2]
     lines = subprocess.check_output(command, timeout=120).splitlines()
     content = file.read().data.decode()
     assert len(lines) == 4 and content.count(";") == 160
@@ -98,11 +93,17 @@ os.execlp("true", "true")"""
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="other users' mounts accept a wrong position")
-def test_append_whose_position_cannot_be_set_stores_nothing(path, file):
-    script = """import signal, sys
-signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGURG])
+def test_append_under_a_debugger_stores_nothing_if_its_position_would_be_wrong(path, file):
+    script = """import sys
 for stream in [open(sys.argv[1], "ab", buffering=0) for _ in range(2)]:
     stream.write(b"x")"""
     command = [*STRACE, sys.executable, "-c", script, path]
     result = subprocess.run(command, capture_output=True, timeout=60, check=False)
     assert b"PermissionError" in result.stderr and file.read().data == b"x"
+
+
+def test_only_appender_works_under_a_debugger(path, file):
+    command = [*STRACE, sys.executable, "-c", APPEND_AND_PRINT_ENDS, path]
+    ends = json.loads(subprocess.check_output(command, timeout=120))
+    content = file.read().data.decode()
+    assert len(ends) == 40 and all(content[:end].endswith(record) for record, end in ends.items())

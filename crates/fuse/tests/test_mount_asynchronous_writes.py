@@ -7,10 +7,11 @@ import mmap
 import os
 import platform
 import subprocess
+from contextlib import suppress
 from pathlib import Path
 
 import pytest
-from mount_calls import IOCB_CMD_PWRITE, WITHOUT_PTRACE, submit_call
+from mount_calls import IOCB_CMD_PWRITE, WITHOUT_PTRACE, open_failing, submit_call
 
 pytestmark = pytest.mark.skipif(platform.machine() != "x86_64", reason="system call numbers differ")
 MAX_FILE_BYTES = 1 << 50
@@ -20,7 +21,9 @@ NEEDS_STACKS = pytest.mark.skipif(os.geteuid() != 0, reason="only root can read 
 def assert_failure_keeps_an_append(mount, file, flags, offset):
     """After the failure, Linux asks to truncate the file to its cached size."""
     file.write(0, b"old")
-    with open(os.open(f"{mount.path}{file.path}", flags | os.O_DIRECT), "wb") as stream:
+    descriptor = os.open(f"{mount.path}{file.path}", flags | os.O_DIRECT)
+    # The close repeats the refusal of a write.
+    with suppress(PermissionError), open(descriptor, "wb") as stream:
         file.append(b"new")
         buffer = ctypes.create_string_buffer(3)
         assert submit_call(IOCB_CMD_PWRITE, stream.fileno(), buffer, offset) < 0
@@ -64,12 +67,12 @@ def test_write_does_not_take_the_arguments_of_an_unrelated_call(
     expected = (0, 4096) if options else (errno.EPERM, 0)
     for _ in range(10):
         file.write(0, b"x" * 100_000)
-        with path.open("r+b") as stream:
+        with path.open("r+b") if options else open_failing(path, "r+b", errno.EPERM) as stream:
             status = subprocess.run(
                 [program, *arguments], stdout=stream, timeout=60, check=False
             ).returncode
-        if status == 255:
-            pytest.skip("io_uring is unavailable")
+            if status == 255:
+                pytest.skip("io_uring is unavailable")
         assert (status, file.read().data.count(0)) == expected
         assert file.stat().size == 100_000
 

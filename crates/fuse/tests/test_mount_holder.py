@@ -295,23 +295,3 @@ def test_copy_does_not_end_early_after_the_mount_and_its_holder_are_killed(
     file.write(0, b"new data")
     with suppress(OSError), open(os.memfd_create("output"), "wb") as output:
         assert os.sendfile(output.fileno(), source.fileno(), 3, MIB) == 5
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
-@pytest.mark.parametrize("signal_number", [signal.SIGTERM, signal.SIGKILL])
-def test_running_read_returns_no_short_count_when_the_mount_exits(
-    private_cluster, start_process, mount_point, stack, signal_number
-):
-    executor, buffer = stack.enter_context(ThreadPoolExecutor(1)), bytearray(8 * MIB)
-    process = start_process(cluster=private_cluster)
-    wait_until(mount_point.is_mount)
-    (mount_point / "grid").write_bytes(b"x" * len(buffer))
-    stream = (mount_point / "grid").open("rb", buffering=0)
-    stack.callback(close_source, stream)
-    stream.read(1)
-    # The read copies the cached pages, and then waits for the cluster.
-    private_cluster.stop()
-    byte_count = executor.submit(os.preadv, stream.fileno(), [buffer], 0)
-    wait_until(lambda: buffer[0])
-    process.send_signal(signal_number)
-    assert byte_count.exception() or byte_count.result() == len(buffer)

@@ -16,6 +16,10 @@ import pytest
 from cluster_fixtures import wait_until
 from mount_calls import MIB, WITHOUT_FANOTIFY, allow_refusal, copy_range, read_with_sendfile
 
+# Only a mount with fanotify caches pages of the latest version.
+NEEDS_ROOT = pytest.mark.skipif(os.geteuid() != 0, reason="fanotify needs root")
+NEEDS_PAGES = pytest.mark.parametrize("path", [pytest.param([], marks=NEEDS_ROOT)], indirect=True)
+
 
 @pytest.fixture(params=[[], WITHOUT_FANOTIFY], ids=["guarded", "unguarded"])
 def path(request, start_mount, file):
@@ -104,6 +108,7 @@ def test_copy_follows_the_writes_of_another_machine(source, path, file):
         assert copy_range(source, path, offset, MIB) == data
 
 
+@NEEDS_PAGES
 def test_sendfile_returns_no_overwritten_page_of_a_private_mapping(source, path, file):
     with mmap.mmap(source, 3, access=mmap.ACCESS_COPY) as mapping, path.open("r+b") as writer:
         for data in (b"one", b"two"):
@@ -138,6 +143,7 @@ def load_first_page(descriptor):
         assert mapping[:] == b"o"
 
 
+@NEEDS_PAGES
 def test_write_invalidates_a_page_that_was_read_before_a_seek(source, path):
     os.ftruncate(source, 1)
     load_first_page(source)
@@ -147,6 +153,7 @@ def test_write_invalidates_a_page_that_was_read_before_a_seek(source, path):
         assert read_with_sendfile(source) == b"n"
 
 
+@NEEDS_PAGES
 def test_empty_read_invalidates_truncated_pages(source, file):
     load_first_page(source)
     file.truncate(0)
@@ -155,12 +162,14 @@ def test_empty_read_invalidates_truncated_pages(source, file):
         assert read_with_sendfile(source) == b""
 
 
+@NEEDS_PAGES
 def test_truncating_open_invalidates_pages(source, path):
     load_first_page(source)
     with path.open("wb"), allow_refusal():
         assert read_with_sendfile(source) == b""
 
 
+@NEEDS_PAGES
 def test_copy_reflects_an_append_after_a_page_read_has_lowered_the_size(source, path, file):
     with mmap.mmap(source, 3, access=mmap.ACCESS_COPY) as mapping:
         file.truncate(1)

@@ -15,17 +15,11 @@ from contextlib import ExitStack, contextmanager
 
 import pytest
 from cluster_fixtures import wait_until
-from mount_calls import MIB, WITHOUT_FANOTIFY, WITHOUT_PTRACE, read_with_sendfile
+from mount_calls import MIB, WITHOUT_FANOTIFY, read_with_sendfile
 
 import piecelog
 
 pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
-NEEDS_ROOT = pytest.mark.skipif(os.geteuid() != 0, reason="needs the capabilities of root")
-
-POPULATE_MAPPING = """import ctypes, mmap, signal, sys
-signal.alarm(2)
-flags = mmap.MAP_PRIVATE | mmap.MAP_POPULATE
-ctypes.CDLL(None).mmap(None, 4096, mmap.PROT_READ, flags, int(sys.argv[1]), None)"""
 
 
 def get_result_or_error(function, *arguments):
@@ -61,15 +55,6 @@ def test_fionread_reflects_a_completed_write(start_mount, file):
         assert int.from_bytes(fcntl.ioctl(stream, termios.FIONREAD, bytes(4)), sys.byteorder) == 4
 
 
-@NEEDS_ROOT
-def test_append_flag_of_an_unknown_caller_overwrites_no_data(start_mount, file):
-    mount = start_mount("--allow-split-calls", launcher=WITHOUT_PTRACE)
-    with open(f"{mount.path}{file.path}", "wb") as stream:
-        file.append(b"old")
-        os.pwritev(stream.fileno(), [b"new"], 0, os.RWF_APPEND)
-    assert file.read().data == b"oldnew"
-
-
 def test_unlinked_file_survives_a_pause_beyond_the_lease_timeout(private_cluster, start_mount):
     def is_deleted():
         try:
@@ -88,32 +73,10 @@ def test_unlinked_file_survives_a_pause_beyond_the_lease_timeout(private_cluster
             assert get_result_or_error(os.write, stream.fileno(), b"data") == 4
 
 
-def test_populating_a_mapping_returns_after_the_mount_has_exited(start_mount, file):
-    file.truncate(MIB)
-    mount = start_mount()
-    descriptor = os.open(f"{mount.path}{file.path}", os.O_RDONLY)
-    mount.stop()
-    command = [sys.executable, "-c", POPULATE_MAPPING, str(descriptor)]
-    status = subprocess.call(command, pass_fds=[descriptor])
-    get_result_or_error(os.close, descriptor)
-    assert status != -signal.SIGALRM
-
-
 def test_link_of_a_descriptor_keeps_its_path_after_a_lookup(path):
     with path.open("rb") as stream:
         path.stat()
         assert os.readlink(f"/proc/self/fd/{stream.fileno()}") == str(path)
-
-
-@NEEDS_ROOT
-def test_failed_read_of_an_unknown_caller_returns_no_short_count(private_cluster, start_mount):
-    mount = start_mount("--timeout", "2s", cluster=private_cluster, launcher=WITHOUT_PTRACE)
-    with piecelog.connect(private_cluster.config) as client:
-        client.create("/grid").truncate(8 * MIB)
-    with (mount.path / "grid").open("rb", buffering=0) as stream:
-        stream.read(1)
-        private_cluster.stop()
-        assert get_result_or_error(stream.readinto, bytearray(4 * MIB)) == "ETIMEDOUT"
 
 
 def test_name_of_a_version_can_be_created(path, file):

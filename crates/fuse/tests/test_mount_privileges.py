@@ -9,7 +9,7 @@ from pathlib import Path
 
 import pytest
 
-CAP_DAC_READ_SEARCH, CAP_KILL, CAP_SYS_CHROOT, CAP_SYS_PTRACE, CAP_SYS_ADMIN = 2, 5, 18, 19, 21
+CAP_DAC_READ_SEARCH, CAP_SYS_CHROOT, CAP_SYS_PTRACE, CAP_SYS_ADMIN = 2, 18, 19, 21
 
 
 def read_thread_statuses(process_id):
@@ -19,7 +19,7 @@ def read_thread_statuses(process_id):
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="only root has capabilities to drop")
-def test_all_threads_and_the_holder_keep_only_five_capabilities(start_mount):
+def test_all_threads_and_the_holder_keep_only_four_capabilities(start_mount):
     mount = start_mount()
     # A lookup waits until the holder has started.
     assert not (mount.path / "missing").exists()
@@ -27,7 +27,7 @@ def test_all_threads_and_the_holder_keep_only_five_capabilities(start_mount):
     [holder_id] = subprocess.check_output(command, text=True).split()
     statuses = [*read_thread_statuses(mount.process.pid), *read_thread_statuses(holder_id)]
     masks = re.findall(r"Cap(?:Prm|Eff|Bnd):\t(\w+)", "".join(statuses))
-    expected = [CAP_DAC_READ_SEARCH, CAP_KILL, CAP_SYS_CHROOT, CAP_SYS_PTRACE, CAP_SYS_ADMIN]
+    expected = [CAP_DAC_READ_SEARCH, CAP_SYS_CHROOT, CAP_SYS_PTRACE, CAP_SYS_ADMIN]
     assert {int(mask, 16) for mask in masks} == {sum(1 << index for index in expected)}
 
 

@@ -5,10 +5,11 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
-use piecelog_client::{Client, ClientOptions, Environment, load_config};
+use piecelog_client::{Client, ClientOptions, Environment, MAX_TIMEOUT, load_config};
 use piecelog_fuse::{
     MountOptions, adopt_stored_groups, drop_capabilities, run_guard_holder, serve_mount,
 };
+use tokio::time::Instant;
 
 use crate::arguments::GlobalOptions;
 use crate::process::{listen_for_termination, reload_on_hangup, run_service};
@@ -77,11 +78,15 @@ impl MountCommand {
         let access = load_config(options.config.as_deref())?;
         run_service(async {
             let environment = Environment::from_current_runtime();
+            let start_deadline = Instant::now() + options.get_client_options().timeout;
             let client_options = ClientOptions {
+                // Programs such as Open MPI ignore the error of a call that has timed out.
+                timeout: options.timeout.unwrap_or(MAX_TIMEOUT),
                 max_concurrent_uploads: MAX_CONCURRENT_UPLOADS,
                 ..options.get_client_options()
             };
-            let client = Client::connect(environment, access, client_options).await?;
+            let client = Client::new_unconnected(environment, access, client_options)?;
+            client.router().fetch_first_map(start_deadline).await?;
             let reloads = reload_on_hangup(|| Ok(client.reload_config()?))?;
             let termination = listen_for_termination()?;
             let mount = serve_mount(client.clone(), &directory, mount_options, termination);

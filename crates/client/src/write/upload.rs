@@ -34,6 +34,8 @@ use transport::OpenAttempt;
 const MAX_FULL_NODE_COUNT: usize = 32;
 /// The least hedge delay of an image, which a busy disk delays in favor of users' writes.
 const MIN_IMAGE_HEDGE_DELAY: Duration = Duration::from_millis(500);
+/// An upload that has failed for this long, or for a quarter of its timeout, tries any storage group.
+const MAX_PREFERENCE_DURATION: Duration = Duration::from_secs(15);
 /// The least `timeout` of `ConnectionPool::probe_connection`, otherwise the hedge delay.
 const MIN_SILENCE_TIMEOUT: Duration = Duration::from_millis(100);
 
@@ -82,8 +84,8 @@ pub(super) async fn upload_without_permit(
     };
     loop {
         let map = session.router.get_map();
-        let allow_any_group =
-            !upload.full_nodes.is_empty() || start_time.elapsed() >= (deadline - start_time) / 4;
+        let allow_any_group = !upload.full_nodes.is_empty()
+            || start_time.elapsed() >= MAX_PREFERENCE_DURATION.min((deadline - start_time) / 4);
         let group = upload.choose_group(&map, &upload.full_nodes, allow_any_group);
         if let Some(group) = group {
             let timer = upload.start_attempt(&map, group);

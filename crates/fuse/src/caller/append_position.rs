@@ -49,7 +49,7 @@ impl AppendPosition {
         let (position, device) = (self.clone(), self.device);
         let prepare_seek = move || {
             let file = duplicate_on_device(thread_id, descriptor, device)?;
-            file.map(|file| Ok((file, CallerStop::request(thread_id)?))).transpose()
+            file.map(|file| Ok((file, CallerStop::attach(thread_id)?))).transpose()
         };
         let finish_seek = move |prepared: Option<(OwnedFd, CallerStop)>| {
             let Some((file, stop)) = prepared else { return };

@@ -33,12 +33,8 @@ pub(crate) async fn start_helper_thread<T>(
 }
 
 pub(crate) fn is_own_thread(thread_id: u32) -> bool {
-    signal_thread(std::process::id(), thread_id, 0).is_ok()
-}
-
-pub(crate) fn signal_thread(process_id: u32, thread_id: u32, signal: i32) -> io::Result<()> {
     // SAFETY: The call has no pointer arguments.
-    check_result(unsafe { libc::syscall(libc::SYS_tgkill, process_id, thread_id, signal) })
+    unsafe { libc::syscall(libc::SYS_tgkill, std::process::id(), thread_id, 0) == 0 }
 }
 
 /// Duplicates `descriptor` of `thread_id` into the table of this helper thread.

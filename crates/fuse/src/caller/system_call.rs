@@ -152,6 +152,8 @@ pub(crate) enum ReadKind {
     Cached,
     /// A `copy_file_range`, which uses the cached size even before its permission event.
     Copy { offset: u64 },
+    /// The mount may not inspect the caller, so the call may be a `Copy`.
+    Unknown,
 }
 
 pub(crate) async fn classify_read(caller: Caller) -> io::Result<ReadKind> {

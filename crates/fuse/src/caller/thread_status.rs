@@ -2,18 +2,22 @@
 
 use std::{fs, io};
 
+use rustix::io::Errno;
+use rustix::process::{Pid, test_kill_process};
 use rustix::thread::CapabilitySet;
+
+/// The signals whose default action does not end a process: `SIGCHLD` to `SIGURG`, and `SIGWINCH`.
+const HARMLESS_SIGNALS: u64 =
+    ((1 << libc::SIGURG) - (1 << (libc::SIGCHLD - 1))) | 1 << (libc::SIGWINCH - 1);
 
 pub(crate) struct ThreadStatus {
     pub(crate) process_id: u32,
     pub(crate) tracer_id: Option<u32>,
-    /// Whether the thread waits for its tracer, or has exited.
-    pub(crate) is_stopped: bool,
+    /// Whether a pending signal will end the process.
     pub(crate) is_killed: bool,
     /// The supplementary groups.
     pub(crate) group_ids: Vec<u32>,
     pub(crate) capabilities: CapabilitySet,
-    blocked_signals: u64,
 }
 
 impl ThreadStatus {
@@ -23,23 +27,20 @@ impl ThreadStatus {
         Ok(Self::parse(&String::from_utf8_lossy(&bytes)).ok_or(io::ErrorKind::InvalidData)?)
     }
 
-    pub(crate) fn blocks_signal(&self, signal: i32) -> bool {
-        contains_signal(self.blocked_signals, signal)
-    }
-
     fn parse(text: &str) -> Option<Self> {
         let find_field = |name| Some(text.lines().find_map(|line| line.strip_prefix(name))?.trim());
         let parse_signals = |name| u64::from_str_radix(find_field(name)?, 16).ok();
+        let pending_signals = parse_signals("SigPnd:")? | parse_signals("ShdPnd:")?;
+        let handled_signals =
+            parse_signals("SigBlk:")? | parse_signals("SigIgn:")? | parse_signals("SigCgt:")?;
         Some(Self {
             process_id: find_field("Tgid:")?.parse().ok()?,
             tracer_id: find_field("TracerPid:")?.parse().ok().filter(|&id| id != 0),
-            is_stopped: find_field("State:")?.starts_with(['t', 'Z']),
-            is_killed: contains_signal(parse_signals("SigPnd:")?, libc::SIGKILL),
+            is_killed: pending_signals & !(handled_signals | HARMLESS_SIGNALS) != 0,
             group_ids: find_field("Groups:")?.split_whitespace().flat_map(str::parse).collect(),
             capabilities: CapabilitySet::from_bits_retain(
                 u64::from_str_radix(find_field("CapEff:")?, 16).ok()?,
             ),
-            blocked_signals: parse_signals("SigBlk:")?,
         })
     }
 }
@@ -47,6 +48,18 @@ impl ThreadStatus {
 /// Returns `None` for a thread in another PID namespace.
 pub(crate) fn find_process_id(thread_id: u32) -> Option<u32> {
     ThreadStatus::read(thread_id).ok().map(|status| status.process_id)
+}
+
+/// Returns false for a thread in another PID namespace.
+pub(crate) fn has_exited(thread_id: u32) -> bool {
+    Pid::from_raw(thread_id as i32).is_some_and(|id| test_kill_process(id) == Err(Errno::SRCH))
+}
+
+/// Returns whether `thread_id` is killed or has begun to exit. So may any that cannot be inspected.
+pub(crate) fn is_exiting(thread_id: u32) -> bool {
+    let has_exit_flag = |flags| flags & libc::PF_EXITING as u64 != 0;
+    read_stat_field(thread_id, StatField::Flags).map_or(true, has_exit_flag)
+        || ThreadStatus::read(thread_id).map_or(true, |status| status.is_killed)
 }
 
 /// Returns the soft `RLIMIT_FSIZE` of `thread_id`, unless it is unlimited.
@@ -90,8 +103,4 @@ pub(crate) fn is_waiting_for_position(thread_id: u32) -> bool {
 pub(crate) fn list_threads(process_id: u32) -> impl Iterator<Item = u32> {
     let entries = fs::read_dir(format!("/proc/{process_id}/task")).into_iter().flatten();
     entries.filter_map(|entry| entry.ok()?.file_name().to_str()?.parse().ok())
-}
-
-fn contains_signal(set: u64, signal: i32) -> bool {
-    set & 1 << (signal - 1) != 0
 }

@@ -15,7 +15,6 @@ use crate::error::{Result, convert_error};
 use crate::files::ChangeGuard;
 use crate::files::handles::{Access, OpenFile};
 use crate::kernel_cache::attributes::build_attributes;
-use crate::kernel_cache::nodes::Node;
 
 /// The kernel checks the attributes before each read of a pinned version. Only its link count changes.
 const SNAPSHOT_ATTRIBUTE_TTL: Duration = Duration::from_millis(250);
@@ -29,12 +28,9 @@ impl Dispatcher {
     ) -> Result<AttrResponse> {
         let mut node = self.kernel.get_node(number)?;
         let update = self.kernel.cache.lookups.find_update(thread_id);
-        let update_status = update.and_then(|(other, status)| (other == number).then_some(status));
-        if let Some(status) = update_status.filter(|_| is_seek) {
-            return Ok(AttrResponse::new(Duration::ZERO, build_attributes(&node, status)));
-        }
         // The permission checks of helper threads need only the mode, and must not wait for a group.
-        let is_opening = update_status.is_some() || self.kernel.read_guard.is_listener(thread_id);
+        let is_opening = update.is_some_and(|(other, _)| other == number)
+            || self.kernel.read_guard.is_listener(thread_id);
         if is_opening {
             // This makes the kernel discard the attributes after the check.
             self.kernel.notifier.wait().inval_inode(number, -1, 0)?;
@@ -45,8 +41,6 @@ impl Dispatcher {
                 build_attributes(&node, Default::default()),
             ));
         }
-        // Seeks that queue on the inode lock would otherwise delay the shutdown one after another.
-        self.kernel.shutdown.require_running()?;
         let open_file = OpenFile::from_node(&node);
         let is_snapshot = open_file.as_ref().is_some_and(|file| file.is_snapshot());
         // While a process locks an inherited descriptor, the mount must notice every other reader.
@@ -80,7 +74,6 @@ impl Dispatcher {
             node = self.namespace.confirm_path(number).await?;
             self.kernel.nodes.lock().get_node(number)?.record_entry(&node);
         }
-        self.kernel.shutdown.require_running()?;
         self.kernel.nodes.lock().get_node(number)?.reported_status = Some(status);
         let ttl = if is_cacheable && is_seek { SNAPSHOT_ATTRIBUTE_TTL } else { Duration::ZERO };
         Ok(AttrResponse::new(ttl, build_attributes(&node, status)))
@@ -107,8 +100,13 @@ impl Dispatcher {
             return Err(Errno::EPERM);
         }
         if let Some(size) = changes.size {
-            self.truncate_file(self.kernel.identify_caller(thread_id, number), &node, handle, size)
-                .await?;
+            self.truncate_file(
+                self.kernel.identify_caller(thread_id, number),
+                number,
+                handle,
+                size,
+            )
+            .await?;
             self.kernel.cache.record_write(node.get_file_key()?, number, size).await;
         }
         let mode = changes.mode.map(|mode| mode.bits());
@@ -129,29 +127,29 @@ impl Dispatcher {
     async fn truncate_file(
         &self,
         caller: Caller,
-        node: &Node,
+        number: INodeNo,
         handle: Option<FileHandle>,
         size: u64,
     ) -> Result<()> {
         if size > MAX_FILE_BYTES {
             return Err(Errno::EFBIG);
         }
-        let _guard = self.kernel.shutdown.admit_request()?;
         let file = match handle {
             Some(handle) => {
                 let open_file = self.files.opens.get_item(handle)?;
                 let writer = open_file.get_writer().ok_or(Errno::EBADF)?;
                 let may_be_rollback = async {
-                    let key = open_file.file.key();
-                    let updated_size = (open_file.number.get())
-                        .and_then(|&number| self.kernel.cache.find_size(key, number));
-                    Ok(size == updated_size.unwrap_or(node.cached_size)
-                        && size < open_file.fetch_status().await?.size)
+                    let cached_size = self.files.find_cached_size(open_file.file.key(), number)?;
+                    Ok(size == cached_size && size < open_file.fetch_status().await?.size)
                 };
                 writer.require_explicit_truncation(caller, size, may_be_rollback).await?;
                 open_file.file.clone()
             }
-            None => self.client.open_key(node.get_file_key()?).await.map_err(convert_error)?,
+            None => self
+                .client
+                .open_key(self.kernel.get_node(number)?.get_file_key()?)
+                .await
+                .map_err(convert_error)?,
         };
         let (file, locks) = self.locks.bind_change(caller.thread_id, &file).await?;
         locks.run_change(async { file.truncate(size).await.map(drop).map_err(convert_error) }).await

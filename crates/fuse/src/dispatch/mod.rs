@@ -2,6 +2,7 @@
 
 pub(crate) mod attributes;
 pub(crate) mod open;
+pub(crate) mod waiting;
 
 use std::ffi::OsStr;
 use std::io;
@@ -28,7 +29,7 @@ use crate::caller::system_call::MAX_REQUEST_BYTES;
 use crate::error::Result;
 use crate::files::Files;
 use crate::files::handles::OpenFile;
-use crate::files::writer::WritePart;
+use crate::files::writer::{WritePart, Writer};
 use crate::kernel_cache::KernelState;
 use crate::kernel_cache::attributes::VersionStatus;
 use crate::locks::Locks;
@@ -66,6 +67,32 @@ impl Dispatcher {
         let namespace =
             Namespace::new(client.clone(), kernel.clone(), files.clone(), locks.clone());
         Self { client, kernel, files, locks, namespace }
+    }
+
+    fn count_opens(&self) -> usize {
+        self.files.opens.count_items() + self.namespace.listings.count_items()
+    }
+
+    /// Serves the `flush` that the kernel sends at each `close` of `thread_id`.
+    async fn close_file(
+        &self,
+        thread_id: u32,
+        number: INodeNo,
+        handle: FileHandle,
+        owner: LockOwner,
+    ) -> Result<()> {
+        if is_own_thread(thread_id) {
+            return Ok(());
+        }
+        self.kernel.record_cached_reads();
+        let open_file = self.files.opens.get_item(handle)?;
+        self.files.publish_writes(thread_id, number, &open_file).await;
+        open_file.has_closed_descriptor.store(true, Ordering::SeqCst);
+        let is_released = |request: &LockRequest| {
+            request.owner == owner && request.inode_number == open_file.inode_number
+        };
+        self.locks.release_locks(open_file.file.key(), is_released).await;
+        open_file.get_writer().map_or(Ok(()), Writer::get_close_error)
     }
 }
 
@@ -161,7 +188,7 @@ impl AsyncFilesystem for Dispatcher {
         }
         self.files.held_files.require_capacity()?;
         let deadline = Instant::now() + self.client.options().timeout;
-        let (node, flags, (handle, response)) = loop {
+        let (node, flags, open) = loop {
             let (path, mut flags) = (self.namespace.build_path(parent, name)?, flags);
             let creation = async {
                 self.namespace.link_backup(context.pid(), &path).await?;
@@ -196,8 +223,8 @@ impl AsyncFilesystem for Dispatcher {
             None => VersionStatus::default(),
         };
         let (number, entry) = self.namespace.register_node(node, status);
-        self.files.track_open(number, handle, flags).await?;
-        Ok((entry, response))
+        self.files.track_open(number, open.handle, flags).await?;
+        Ok((entry, open.into_response()))
     }
 
     async fn unlink(&self, context: &RequestContext, parent: INodeNo, name: &OsStr) -> Result<()> {
@@ -303,24 +330,27 @@ impl AsyncFilesystem for Dispatcher {
         owner: Option<LockOwner>,
     ) -> Result<ReadResponse> {
         let open_file = self.files.opens.get_item(handle)?;
-        let _token = open_file.get_writer().map(|_| self.kernel.shutdown.register_call());
         // The kernel names an owner only in direct I/O.
         let (key, is_direct) = (open_file.file.key(), owner.is_some());
-        if !is_direct {
+        if !is_direct && !open_file.is_snapshot() {
+            self.kernel.require_guarded_pages()?;
             self.kernel.cache.record_page_read(key, number);
         }
         let caller = self.kernel.identify_caller(context.pid(), number);
         let file = self.locks.table.select_read_handle(&open_file, handle, owner);
-        let data = open_file
-            .read_range(&file, caller, is_direct, offset, size.into(), &self.kernel.shutdown)
-            .await;
-        if let Err(error) = data
-            && open_file.is_snapshot()
-        {
-            let size = open_file.fetch_status().await?.size;
-            self.files.fail_whole_read(context.pid(), number, size, error).await;
-        }
-        let data = data?;
+        let data = loop {
+            match open_file.read_range(&file, caller, is_direct, offset, size.into()).await {
+                Err(error) if open_file.is_snapshot() => {
+                    let size = open_file.fetch_status().await?.size;
+                    let stop = self.files.fail_whole_read(context.pid(), number, size, error).await;
+                    // A short count would look like the end of the file, so such a read has no timeout.
+                    if stop.is_some() || error != Errno::ETIMEDOUT {
+                        return Err(error);
+                    }
+                }
+                result => break result?,
+            }
+        };
         // In any other read, an update would wait for the pages that the read has locked.
         if is_direct && !open_file.is_snapshot() {
             let end = if data.is_empty() { 0 } else { offset + data.len() as u64 };
@@ -340,7 +370,6 @@ impl AsyncFilesystem for Dispatcher {
         flags: OpenFlags,
         owner: Option<LockOwner>,
     ) -> Result<u32> {
-        let _token = self.kernel.shutdown.register_call();
         let open_file = self.files.opens.get_item(handle)?;
         let (length, is_append) = (data.len() as u32, flags.0 & libc::O_APPEND != 0);
         let file = async {
@@ -357,12 +386,9 @@ impl AsyncFilesystem for Dispatcher {
             offset,
             data: Bytes::from_owner(data),
             is_append,
+            cached_size: self.files.find_cached_size(open_file.file.key(), number)?,
         };
-        open_file
-            .get_writer()
-            .ok_or(Errno::EBADF)?
-            .write_part(file, part, &self.kernel.shutdown)
-            .await?;
+        open_file.get_writer().ok_or(Errno::EBADF)?.write_part(file, part).await?;
         let end = offset + u64::from(length);
         self.files.record_write(open_file.file.key(), number, end).await;
         self.files.refresh_process(&open_file, if is_append { u64::MAX } else { end }).await;
@@ -381,7 +407,6 @@ impl AsyncFilesystem for Dispatcher {
         if !mode.is_empty() {
             return Err(Errno::EOPNOTSUPP);
         }
-        let _token = self.kernel.shutdown.register_call();
         let (open_file, end) = (self.files.opens.get_item(handle)?, offset.saturating_add(length));
         let file = self.locks.table.select_write_handle(&open_file.file, None);
         let file = file.require_leases(&self.locks.list_process_locks(context.pid()));
@@ -430,7 +455,10 @@ impl AsyncFilesystem for Dispatcher {
         let byte_count = self
             .files
             .copy_range(context.pid(), &source, range, bound_target, target_offset)
-            .await?;
+            .await
+            .inspect_err(|&error| {
+                target.get_writer().inspect(|writer| writer.record_failure(error));
+            })?;
         if byte_count > 0 {
             let end = target_offset + byte_count;
             self.files.record_write(target.file.key(), target_number, end).await;
@@ -447,28 +475,8 @@ impl AsyncFilesystem for Dispatcher {
         _is_data_only: bool,
     ) -> Result<()> {
         let open_file = self.files.opens.get_item(handle)?;
-        self.files.sync_writes(context.pid(), number, &open_file).await
-    }
-
-    async fn flush(
-        &self,
-        context: &RequestContext,
-        number: INodeNo,
-        handle: FileHandle,
-        owner: LockOwner,
-    ) -> Result<()> {
-        if is_own_thread(context.pid()) {
-            return Ok(());
-        }
-        self.kernel.record_cached_reads();
-        let open_file = self.files.opens.get_item(handle)?;
-        let result = self.files.sync_writes(context.pid(), number, &open_file).await;
-        open_file.has_closed_descriptor.store(true, Ordering::SeqCst);
-        let is_released = |request: &LockRequest| {
-            request.owner == owner && request.inode_number == open_file.inode_number
-        };
-        self.locks.release_locks(open_file.file.key(), is_released).await;
-        result.and(self.kernel.shutdown.require_running())
+        self.files.publish_writes(context.pid(), number, &open_file).await;
+        open_file.get_writer().map_or(Ok(()), Writer::take_sync_error)
     }
 
     async fn release(

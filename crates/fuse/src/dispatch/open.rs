@@ -1,12 +1,13 @@
 //! `open`, which involves all layers.
 
 use fuser::asynchronous::OpenResponse;
-use fuser::{Errno, FileHandle, INodeNo, OpenFlags, TimeOrNow};
+use fuser::{Errno, INodeNo, OpenFlags, TimeOrNow};
 use piecelog_client::File;
 
 use crate::dispatch::Dispatcher;
 use crate::error::Result;
 use crate::files::handles::RELEASE_DELAY;
+use crate::files::open::NewOpen;
 use crate::kernel_cache::nodes::Node;
 
 impl Dispatcher {
@@ -47,13 +48,12 @@ impl Dispatcher {
             // The kernel repeats the open once.
             tokio::time::sleep(RELEASE_DELAY).await;
         }
-        let (handle, response) = result?;
+        let open = result?;
         self.kernel.nodes.lock().get_node(number)?.record_open(node);
-        self.files.track_open(number, handle, flags).await?;
+        self.files.track_open(number, open.handle, flags).await?;
         drop(guard);
-        let result = self.locks.advance_if_locked(&*self.files.opens.get_item(handle)?).await;
-        result.inspect_err(|_| drop(self.files.opens.remove_item(handle)))?;
-        Ok(response)
+        self.locks.advance_if_locked(&*self.files.opens.get_item(open.handle)?).await?;
+        Ok(open.into_response())
     }
 
     /// Opens `node`, and records in it the open file that determines its attributes.
@@ -62,7 +62,7 @@ impl Dispatcher {
         thread_id: u32,
         node: &mut Node,
         flags: OpenFlags,
-    ) -> Result<(FileHandle, OpenResponse)> {
+    ) -> Result<NewOpen<'_>> {
         let bind_change =
             |file: File| async move { self.locks.bind_change(thread_id, &file).await };
         self.files.open_file(thread_id, node, flags, bind_change).await

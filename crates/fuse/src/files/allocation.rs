@@ -16,7 +16,6 @@ impl Files {
         if size > MAX_FILE_BYTES {
             return Err(Errno::EFBIG);
         }
-        let _guard = self.kernel.shutdown.admit_request()?;
         let deadline = Instant::now() + self.client.options().timeout;
         loop {
             match write_last_byte(file, size).await {

@@ -9,12 +9,16 @@ use bytes::Bytes;
 use fuser::{Errno, FileHandle, INodeNo};
 use futures::TryStreamExt;
 use parking_lot::Mutex;
-use piecelog_client::{ByteRange, File, FileKey, TransactionMode, VersionSelector};
+use piecelog_client::{
+    ByteRange, Error, ErrorKind, File, FileKey, TransactionMode, VersionSelector,
+};
 use rustc_hash::FxHashMap;
 
 use crate::caller::Caller;
 use crate::caller::system_call::{Activity, find_activity, is_copy_shortened};
-use crate::error::{Result, convert_error, convert_read_error};
+use crate::error::{
+    Result, convert_attempt_error, convert_error, convert_read_error, repeat_attempts,
+};
 use crate::files::holds::Hold;
 use crate::files::parallel_readahead::ParallelReadahead;
 use crate::files::pending_version::PendingVersion;
@@ -24,7 +28,6 @@ use crate::files::{ChangeGuard, Files};
 use crate::kernel_cache::attributes::VersionStatus;
 use crate::kernel_cache::mount_root::MountRoot;
 use crate::kernel_cache::nodes::{Node, NodeOpen};
-use crate::kernel_cache::shutdown::Shutdown;
 
 /// The kernel releases a file and its `flock` only after `close` has returned. A request that conflicts
 /// with them waits this long, or a program that opens the file again would conflict with itself.
@@ -52,6 +55,10 @@ impl<T> HandleTable<T> {
 
     pub(crate) fn list_items(&self, is_selected: impl Fn(&T) -> bool) -> Vec<Arc<T>> {
         self.items.lock().values().filter(|item| is_selected(item)).cloned().collect()
+    }
+
+    pub(crate) fn count_items(&self) -> usize {
+        self.items.lock().len()
     }
 
     pub(crate) fn remove_item(&self, handle: FileHandle) -> Result<Arc<T>> {
@@ -140,7 +147,6 @@ impl OpenFile {
         is_direct: bool,
         offset: u64,
         length: u64,
-        shutdown: &Shutdown,
     ) -> Result<Bytes> {
         if let Access::Snapshot(version) = &self.access {
             version.record_reader(caller.thread_id);
@@ -160,7 +166,7 @@ impl OpenFile {
                     .await
             }
             Access::Latest(writer) if is_direct => {
-                writer.read_part(read_handle, caller, offset, length, shutdown).await
+                writer.read_part(read_handle, caller, offset, length).await
             }
             // In some kernels, splicing ignores `FOPEN_DIRECT_IO`, and would return these pages
             // again after they are overwritten. `EINVAL` makes callers fall back to `read`.
@@ -170,7 +176,6 @@ impl OpenFile {
                 Err(Errno::EINVAL)
             }
             Access::Latest(_) => {
-                shutdown.require_running()?;
                 Ok(self.file.read(offset, length).await.map_err(convert_read_error)?.data)
             }
         }
@@ -178,17 +183,23 @@ impl OpenFile {
 }
 
 impl Files {
-    /// Makes the writes of `open_file`, of the node `number`, durable and visible.
-    pub(crate) async fn sync_writes(
+    /// Makes the writes through the node `number` of `open_file` visible to the mappings of other opens.
+    pub(crate) async fn publish_writes(
         &self,
         thread_id: u32,
         number: INodeNo,
         open_file: &OpenFile,
-    ) -> Result<()> {
-        let Some(writer) = open_file.get_writer() else { return Ok(()) };
-        writer.flush_writes(thread_id)?;
-        self.kernel.cache.publish_writes(open_file.file.key(), number).await;
-        Ok(())
+    ) {
+        if let Some(writer) = open_file.get_writer() {
+            writer.forget_call(thread_id);
+            self.kernel.cache.publish_writes(open_file.file.key(), number).await;
+        }
+    }
+
+    /// Returns the size that the kernel has of the node `number`, as far as the mount knows.
+    pub(crate) fn find_cached_size(&self, key: FileKey, number: INodeNo) -> Result<u64> {
+        let cached_size = self.kernel.nodes.lock().get_node(number)?.cached_size;
+        Ok(self.kernel.cache.find_size(key, number).unwrap_or(cached_size))
     }
 
     /// Records that the kernel extends the node `number` of the file `key` to `end` by itself.
@@ -234,7 +245,20 @@ impl Files {
         target: impl Future<Output = Result<(File, impl ChangeGuard)>>,
         offset: u64,
     ) -> Result<u64> {
-        let _guard = self.kernel.shutdown.admit_request()?;
+        let (target, guard) = target.await?;
+        let attempt = || self.try_copy(thread_id, source, range, &target, offset, &guard);
+        repeat_attempts(self.client.options().timeout, Errno::EIO, attempt).await
+    }
+
+    async fn try_copy(
+        &self,
+        thread_id: u32,
+        source: &OpenFile,
+        range: ByteRange,
+        target: &File,
+        offset: u64,
+        guard: &impl ChangeGuard,
+    ) -> Result<u64> {
         let snapshot = source.file.pin(source.use_selector()).await.map_err(convert_error)?;
         self.refresh_process(source, snapshot.size()).await;
         // The kernel ends `range` at its last known size, which may be that of an earlier version.
@@ -244,17 +268,20 @@ impl Files {
         {
             return Err(Errno::EINVAL);
         }
+        let convert_source_error = |error: Error| match error.kind {
+            ErrorKind::VersionExpired if !source.is_snapshot() => Errno::EAGAIN,
+            _ => convert_attempt_error(error),
+        };
         let mut chunks = snapshot.scan(range.start, range.len());
-        let (target_file, locks) = target.await?;
-        let mut version = PendingVersion::new(&target_file, TransactionMode::Write);
+        let mut version = PendingVersion::new(target, TransactionMode::Write);
         let mut byte_count = 0;
-        while let Some(chunk) = chunks.try_next().await.map_err(convert_error)? {
+        while let Some(chunk) = chunks.try_next().await.map_err(convert_source_error)? {
             let chunk_offset = offset + byte_count;
             byte_count += chunk.len() as u64;
             version.add_part(chunk_offset, chunk).await?;
         }
         if byte_count > 0 {
-            locks.run_change(version.commit()).await?;
+            guard.run_change(version.commit()).await?;
         }
         Ok(byte_count)
     }

@@ -19,6 +19,29 @@ use crate::files::{ChangeGuard, Files};
 use crate::kernel_cache::attributes::VersionStatus;
 use crate::kernel_cache::nodes::Node;
 
+/// An open file of which the kernel has not been told. Dropping it closes the file.
+pub(crate) struct NewOpen<'a> {
+    files: &'a Files,
+    pub(crate) handle: FileHandle,
+    flags: FopenFlags,
+}
+
+impl NewOpen<'_> {
+    pub(crate) fn into_response(self) -> OpenResponse {
+        let response = OpenResponse::new(self.handle, self.flags);
+        std::mem::forget(self);
+        response
+    }
+}
+
+impl Drop for NewOpen<'_> {
+    fn drop(&mut self) {
+        if let Ok(open_file) = self.files.opens.remove_item(self.handle) {
+            self.files.kernel.cache.remove_open(open_file.file.key(), self.handle);
+        }
+    }
+}
+
 impl Files {
     /// Reports to the kernel cache that the node `number` has just been opened with `flags`.
     pub(crate) async fn track_open(
@@ -46,7 +69,7 @@ impl Files {
                 status,
             );
         }
-        self.kernel.shutdown.require_running()
+        Ok(())
     }
 
     /// Opens `node`. `bind_change` returns the handle and the guard for the truncation of `O_TRUNC`.
@@ -56,7 +79,7 @@ impl Files {
         node: &mut Node,
         flags: OpenFlags,
         bind_change: impl FnOnce(File) -> F,
-    ) -> Result<(FileHandle, OpenResponse)> {
+    ) -> Result<NewOpen<'_>> {
         let key = node.get_file_key()?;
         let is_read_only =
             flags.acc_mode() == OpenAccMode::O_RDONLY && flags.0 & libc::O_TRUNC == 0;
@@ -88,7 +111,6 @@ impl Files {
         } else {
             let file = self.client.open_key(key).await.map_err(convert_error)?;
             if flags.0 & libc::O_TRUNC != 0 {
-                let _guard = self.kernel.shutdown.admit_request()?;
                 let (file, locks) = bind_change(file.clone()).await?;
                 let truncation = async {
                     if file.stat().await.map_err(convert_error)?.size > 0 {
@@ -99,8 +121,12 @@ impl Files {
                 locks.run_change(truncation).await?;
             }
             let is_writable = flags.0 & libc::O_ACCMODE != libc::O_RDONLY;
-            let writer =
-                Writer::new(self.kernel.options, *self.kernel.device.wait().await, is_writable);
+            let writer = Writer::new(
+                self.kernel.options,
+                self.client.options().timeout,
+                *self.kernel.device.wait().await,
+                is_writable,
+            );
             (file, Access::Latest(Box::new(writer)))
         };
         let version = match &access {
@@ -138,8 +164,7 @@ impl Files {
         // would overwrite the bytes of other writers.
         let direct_flags = FopenFlags::FOPEN_DIRECT_IO | FopenFlags::FOPEN_PARALLEL_DIRECT_WRITES;
         let open_flags = if is_snapshot { FopenFlags::empty() } else { direct_flags };
-        let handle = self.opens.insert_item(file);
-        Ok((handle, OpenResponse::new(handle, open_flags)))
+        Ok(NewOpen { files: self, handle: self.opens.insert_item(file), flags: open_flags })
     }
 }
 

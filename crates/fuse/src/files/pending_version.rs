@@ -4,9 +4,10 @@ use bytes::Bytes;
 use piecelog_client::{File, Transaction, TransactionMode};
 use piecelog_proto::log::CommitResult;
 
-use crate::error::{Result, convert_error};
+use crate::error::{Result, convert_attempt_error};
 
-/// A transaction that takes parts at the offsets that the kernel chose.
+/// A transaction that takes parts at the offsets that the kernel chose. It is one attempt of
+/// `repeat_attempts`.
 pub(crate) struct PendingVersion {
     transaction: Transaction,
     mode: TransactionMode,
@@ -22,10 +23,10 @@ impl PendingVersion {
     pub(crate) async fn add_part(&mut self, offset: u64, data: Bytes) -> Result<()> {
         let offset = if self.mode == TransactionMode::Append { self.end } else { offset };
         self.end = self.end.max(offset + data.len() as u64);
-        self.transaction.write(offset, data).await.map_err(convert_error)
+        self.transaction.write(offset, data).await.map_err(convert_attempt_error)
     }
 
     pub(crate) async fn commit(self) -> Result<CommitResult> {
-        self.transaction.commit().await.map_err(convert_error)
+        self.transaction.commit().await.map_err(convert_attempt_error)
     }
 }

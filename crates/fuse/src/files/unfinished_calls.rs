@@ -13,7 +13,6 @@ use rustc_hash::FxHashMap;
 
 use crate::caller::system_call::{Request, SystemCall, inspect_call};
 use crate::files::prefetch::concatenate_chunks;
-use crate::kernel_cache::shutdown::CallToken;
 
 pub(crate) struct UnfinishedCall {
     pub(crate) first_request: Request,
@@ -22,7 +21,6 @@ pub(crate) struct UnfinishedCall {
     pub(crate) remainder: ByteRange,
     /// The content of `remainder` for a read, up to the end of the file, or for an append.
     pub(crate) chunks: VecDeque<Bytes>,
-    pub(crate) _token: CallToken,
 }
 
 impl UnfinishedCall {

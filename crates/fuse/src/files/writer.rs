@@ -6,28 +6,28 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use bytes::Bytes;
 use fuser::Errno;
 use futures::{Stream, StreamExt, TryFutureExt, TryStreamExt, stream};
-use piecelog_client::{ByteRange, File, TransactionMode, VersionSelector, WriteRange};
+use parking_lot::Mutex;
+use piecelog_client::{ByteRange, ErrorKind, File, TransactionMode, VersionSelector};
+use piecelog_proto::log::CommitResult;
 
 use crate::caller::Caller;
 use crate::caller::append_position::AppendPosition;
 use crate::caller::memory::CallerBuffers;
 use crate::caller::short_counts::correct_short_call;
-use crate::caller::stop::CallerStop;
+use crate::caller::stop::has_debugger;
 use crate::caller::system_call::{
     Direction, MAX_REQUEST_BYTES, Request, SystemCall, inspect_call, is_truncating,
 };
 use crate::caller::thread_status::find_file_size_limit;
-use crate::error::{Result, convert_error, convert_read_error};
+use crate::error::{Result, convert_error, convert_read_error, repeat_attempts};
 use crate::files::ChangeGuard;
 use crate::files::pending_version::PendingVersion;
 use crate::files::unfinished_calls::{UnfinishedCall, UnfinishedCalls};
-use crate::kernel_cache::shutdown::Shutdown;
 use crate::options::MountOptions;
 
 /// The number of chunks of one call that are copied from the caller's memory at a time.
@@ -41,14 +41,36 @@ pub(crate) struct WritePart {
     pub(crate) offset: u64,
     pub(crate) data: Bytes,
     pub(crate) is_append: bool,
+    /// The size that the kernel has of the file.
+    pub(crate) cached_size: u64,
+}
+
+impl WritePart {
+    fn describe_request(&self) -> Request {
+        let Self { caller, offset, is_append: has_append_flag, .. } = *self;
+        let (direction, length) = (Direction::Write, self.data.len() as u64);
+        Request { caller, direction, offset, length, has_append_flag }
+    }
 }
 
 pub(crate) struct Writer {
     options: MountOptions,
+    timeout: Duration,
     calls: UnfinishedCalls,
-    has_failed_write: AtomicBool,
+    failures: Mutex<WriteFailures>,
     pub(crate) is_writable: bool,
     pub(crate) append_position: Arc<AppendPosition>,
+}
+
+/// The failed writes of an open file.
+#[derive(Clone, Copy, Default)]
+struct WriteFailures {
+    has_any: bool,
+    /// The error of every close. A child closes its inherited descriptors at `execve`, where nobody
+    /// receives an error, so a close does not clear it.
+    close_error: Option<Errno>,
+    /// The error of the next `fsync`. As on Linux, a later one succeeds.
+    sync_error: Option<Errno>,
 }
 
 /// Reads `range` from the latest version. It fails if the locks that bind `file` were lost by then.
@@ -63,11 +85,17 @@ async fn fetch_chunks(file: &File, range: ByteRange) -> piecelog_client::Result<
 }
 
 impl Writer {
-    pub(crate) fn new(options: MountOptions, device: u64, is_writable: bool) -> Self {
+    pub(crate) fn new(
+        options: MountOptions,
+        timeout: Duration,
+        device: u64,
+        is_writable: bool,
+    ) -> Self {
         Self {
             options,
+            timeout,
             calls: UnfinishedCalls::default(),
-            has_failed_write: AtomicBool::new(false),
+            failures: Mutex::default(),
             is_writable,
             append_position: Arc::new(AppendPosition::new(device)),
         }
@@ -78,28 +106,40 @@ impl Writer {
         &self,
         file: impl Future<Output = Result<(File, impl ChangeGuard)>>,
         part: WritePart,
-        shutdown: &Shutdown,
     ) -> Result<()> {
-        let WritePart { caller, offset, data, is_append: has_append_flag } = part;
-        let (direction, length) = (Direction::Write, data.len() as u64);
-        let request = Request { caller, direction, offset, length, has_append_flag };
+        let (request, data) = (part.describe_request(), &part.data);
         if let Some(mut call) = self.calls.take_continued_call(request).await
-            && !is_new_append(&call.take_part(length), &data, &call.arguments.buffers).await
+            && !is_new_append(&call.take_part(request.length), data, &call.arguments.buffers).await
         {
             self.calls.keep_call(call);
             return Ok(());
         }
-        let _guard = shutdown.admit_request()?;
         let result = async {
-            let (file, locks) = file.await?;
-            self.store_call(&file, request, data, locks, shutdown).await
-        }
-        .await;
-        self.has_failed_write.fetch_or(result.is_err(), Relaxed);
-        let mut call = result?;
-        call.take_part(length);
+            let (file, guard) = file.await?;
+            self.store_call(&file, &part, &guard).await
+        };
+        let mut call = result.await.inspect_err(|&error| self.record_failure(error))?;
+        call.take_part(request.length);
         self.calls.keep_call(call);
         Ok(())
+    }
+
+    /// Makes `fsync` and `close` fail too, because some libraries ignore the result of a write.
+    pub(crate) fn record_failure(&self, error: Errno) {
+        let mut failures = self.failures.lock();
+        failures.has_any = true;
+        // A local file system would refuse such arguments too.
+        if !matches!(error, Errno::EFAULT | Errno::EFBIG | Errno::EINVAL) {
+            (failures.close_error, failures.sync_error) = (Some(error), Some(error));
+        }
+    }
+
+    pub(crate) fn take_sync_error(&self) -> Result<()> {
+        self.failures.lock().sync_error.take().map_or(Ok(()), Err)
+    }
+
+    pub(crate) fn get_close_error(&self) -> Result<()> {
+        self.failures.lock().close_error.map_or(Ok(()), Err)
     }
 
     /// Fails unless `caller` has asked for `size`. After a failed asynchronous write, the kernel
@@ -111,9 +151,10 @@ impl Writer {
         size: u64,
         may_be_rollback: impl Future<Output = Result<bool>>,
     ) -> Result<()> {
+        let has_failed_write = self.failures.lock().has_any;
         match is_truncating(caller, size).await {
             Ok(true) => Ok(()),
-            Err(error) if !self.has_failed_write.load(Relaxed) => {
+            Err(error) if !has_failed_write => {
                 self.options.accept_unknown_call(caller.thread_id, &error)?;
                 if may_be_rollback.await? { Err(Errno::EPERM) } else { Ok(()) }
             }
@@ -127,24 +168,24 @@ impl Writer {
         caller: Caller,
         offset: u64,
         length: u64,
-        shutdown: &Shutdown,
     ) -> Result<Bytes> {
         let request =
             Request { caller, direction: Direction::Read, offset, length, has_append_flag: false };
-        let (_guard, mut call) = match self.calls.take_continued_call(request).await {
-            Some(call) => (None, call),
+        let mut call = match self.calls.take_continued_call(request).await {
+            Some(call) => call,
             None => {
-                let guard = shutdown.admit_request()?;
                 let arguments = self.describe_call(request).await?;
+                let arguments = arguments.unwrap_or_else(|| SystemCall::from_request(length));
                 let remainder = ByteRange::new(offset, offset + arguments.byte_count);
-                let call = UnfinishedCall {
-                    first_request: request,
-                    arguments,
-                    remainder,
-                    chunks: fetch_chunks(file, remainder).await.map_err(convert_read_error)?,
-                    _token: shutdown.register_call(),
+                let attempt = || {
+                    fetch_chunks(file, remainder).map_err(|error| match error.kind {
+                        // An outage has ended the pin of the version.
+                        ErrorKind::VersionExpired => Errno::EAGAIN,
+                        _ => convert_read_error(error),
+                    })
                 };
-                (Some(guard), call)
+                let chunks = repeat_attempts(self.timeout, Errno::ETIMEDOUT, attempt).await?;
+                UnfinishedCall { first_request: request, arguments, remainder, chunks }
             }
         };
         let data = call.take_part(length);
@@ -154,108 +195,145 @@ impl Writer {
         Ok(data)
     }
 
-    /// Succeeds only if every write that has returned is durable.
-    pub(crate) fn flush_writes(&self, thread_id: u32) -> Result<()> {
-        // The thread may have been killed during a call.
+    /// Discards the remainder of any call during which `thread_id` was killed.
+    pub(crate) fn forget_call(&self, thread_id: u32) {
         self.calls.remove_call(thread_id);
-        Ok(())
     }
 
-    async fn describe_call(&self, request: Request) -> Result<SystemCall> {
-        inspect_call(request).await.or_else(|error| {
-            self.options.accept_unknown_call(request.caller.thread_id, &error)?;
-            Ok(SystemCall::from_request(request.length))
+    /// Returns `None` for an unknown call that the options accept.
+    async fn describe_call(&self, request: Request) -> Result<Option<SystemCall>> {
+        inspect_call(request).await.map(Some).or_else(|error| {
+            self.options.accept_unknown_call(request.caller.thread_id, &error).map(|()| None)
         })
     }
 
-    /// Refuses an append at the kernel's `offset` if its position would stay wrong.
-    async fn require_append_position(
+    /// Stores the whole call that begins with `part`.
+    async fn store_call(
         &self,
         file: &File,
-        thread_id: u32,
-        offset: u64,
-    ) -> Result<()> {
+        part: &WritePart,
+        guard: &impl ChangeGuard,
+    ) -> Result<UnfinishedCall> {
+        let request = part.describe_request();
+        let arguments = self.describe_call(request).await?;
+        let is_append =
+            arguments.as_ref().and_then(|call| call.is_append).unwrap_or(part.is_append);
+        let mode = match (is_append, &arguments) {
+            (true, _) => TransactionMode::Append,
+            (false, None) if part.offset == part.cached_size => {
+                select_ambiguous_mode(file, part).await?
+            }
+            (false, _) => TransactionMode::Write,
+        };
+        let arguments = arguments.unwrap_or_else(|| SystemCall::from_request(request.length));
+        let remainder = compute_call_range(request, arguments.byte_count)?;
+        let mut call = UnfinishedCall {
+            first_request: request,
+            arguments,
+            remainder,
+            chunks: VecDeque::new(),
+        };
+        if is_append && call.arguments.moved_descriptor.is_some() {
+            self.require_append_position(file, request).await?;
+        }
+        let attempt = || try_commit(file, mode, &call, part.data.clone(), guard);
+        let (commit, chunks) = repeat_attempts(self.timeout, Errno::EIO, attempt).await?;
+        call.chunks = chunks;
+        self.correct_result(&call, is_append.then_some(commit.previous_size)).await?;
+        Ok(call)
+    }
+
+    /// Refuses an append at the kernel's offset of `request` if its position would stay wrong.
+    async fn require_append_position(&self, file: &File, request: Request) -> Result<()> {
+        let thread_id = request.caller.thread_id;
         if self.options.allow_cached_size
-            || !CallerStop::is_impossible(thread_id)
-            || file.stat().await.map_err(convert_error)?.size == offset
+            || !has_debugger(thread_id)
+            || file.stat().await.map_err(convert_error)?.size == request.offset
         {
             return Ok(());
         }
         tracing::error!(
             thread_id,
-            "refusing an append whose caller has a debugger and blocks SIGURG; pass \
-             --allow-cached-size if no program uses the position after an append"
+            "refusing an append after that of another writer, because its caller has a debugger; \
+             pass --allow-cached-size if no program uses the position after an append"
         );
         Err(Errno::EPERM)
     }
 
-    /// Stores the whole call that begins with `request`, whose content is `data`.
-    async fn store_call(
+    /// Corrects the count and the position that the kernel computes for the stored `call`. An append has
+    /// been stored at `append_offset`.
+    async fn correct_result(
         &self,
-        file: &File,
-        request: Request,
-        data: Bytes,
-        locks: impl ChangeGuard,
-        shutdown: &Shutdown,
-    ) -> Result<UnfinishedCall> {
-        let Request { caller: Caller { thread_id, .. }, offset, length, .. } = request;
-        let arguments = self.describe_call(request).await?;
-        let mut byte_count = arguments.byte_count;
-        if byte_count > length
-            && let Some(limit) = find_file_size_limit(thread_id)?
-        {
-            byte_count = limit.saturating_sub(offset).clamp(length, byte_count);
-        }
-        let range = ByteRange::from_offset(offset, byte_count).map_err(|_| Errno::EFBIG)?;
-        let is_append = arguments.is_append.unwrap_or(request.has_append_flag);
-        let mode = if is_append { TransactionMode::Append } else { TransactionMode::Write };
-        let append_descriptor = arguments.moved_descriptor.filter(|_| is_append);
-        if append_descriptor.is_some() {
-            self.require_append_position(file, thread_id, offset).await?;
-        }
-        let chunks = read_call_data(arguments.buffers.clone(), range, data).await?;
-        let mut call = UnfinishedCall {
-            first_request: request,
-            arguments,
-            remainder: range,
-            chunks: VecDeque::new(),
-            _token: shutdown.register_call(),
-        };
-        let mut chunks =
-            chunks.inspect_ok(|(_, data)| call.chunks.extend(is_append.then(|| data.clone())));
-        let commit = if range.len() <= MAX_REQUEST_BYTES.into()
-            && let Some((offset, data)) = chunks.try_next().await?
-        {
-            let write = WriteRange::new(if is_append { 0 } else { offset }, data);
-            let writes = [write.map_err(convert_error)?];
-            locks.run_change(file.write_ranges(mode, &writes).map_err(convert_error)).await?
-        } else {
-            let mut version = PendingVersion::new(file, mode);
-            while let Some((offset, data)) = chunks.try_next().await? {
-                version.add_part(offset, data).await?;
-            }
-            locks.run_change(version.commit()).await?
-        };
-        if let Some(descriptor) = append_descriptor {
-            let (position, end) = (&self.append_position, commit.previous_size + range.len());
-            let result = position.correct_after_call(thread_id, descriptor, range, end).await;
-            if matches!(result, Ok(true)) {
-                return Ok(call);
-            }
-            if let Err(error) = result
-                && !self.options.allow_cached_size
-            {
-                tracing::error!(
-                    thread_id,
-                    "an append is stored but fails, because the mount cannot set the position \
-                     ({error}); pass --allow-cached-size if no program uses it"
-                );
-                return Err(Errno::EIO);
+        call: &UnfinishedCall,
+        append_offset: Option<u64>,
+    ) -> Result<()> {
+        let (thread_id, range) = (call.first_request.caller.thread_id, call.remainder);
+        if let Some((descriptor, offset)) = call.arguments.moved_descriptor.zip(append_offset) {
+            let end = offset + range.len();
+            match self.append_position.correct_after_call(thread_id, descriptor, range, end).await {
+                Ok(true) => return Ok(()),
+                Err(error) if !self.options.allow_cached_size => {
+                    tracing::error!(
+                        thread_id,
+                        "an append is stored but fails, because the mount cannot set the position \
+                         ({error}); pass --allow-cached-size if no program uses it"
+                    );
+                    return Err(Errno::EIO);
+                }
+                Ok(false) | Err(_) => {}
             }
         }
-        complete_byte_count(&call).await;
-        Ok(call)
+        complete_byte_count(call).await;
+        Ok(())
     }
+}
+
+/// Returns the mode for a `part` of an unknown call at the kernel's cached size. With `RWF_APPEND`, an
+/// append has the same request, so the part is stored only if both calls would have the same effect.
+async fn select_ambiguous_mode(file: &File, part: &WritePart) -> Result<TransactionMode> {
+    let status = file.stat().await.map_err(convert_error)?;
+    if status.size == part.offset {
+        return Ok(TransactionMode::WriteIfUnchangedSince(status.version));
+    }
+    tracing::error!(
+        thread_id = part.caller.thread_id,
+        "refusing an unknown call that may write at offset {} or append at {}; give the mount \
+         CAP_SYS_PTRACE, or append with O_APPEND",
+        part.offset,
+        status.size
+    );
+    Err(Errno::EPERM)
+}
+
+/// Returns the range that the kernel transfers in a call of `byte_count` that begins with `request`.
+fn compute_call_range(request: Request, mut byte_count: u64) -> Result<ByteRange> {
+    if byte_count > request.length
+        && let Some(limit) = find_file_size_limit(request.caller.thread_id)?
+    {
+        byte_count = limit.saturating_sub(request.offset).clamp(request.length, byte_count);
+    }
+    ByteRange::from_offset(request.offset, byte_count).map_err(|_| Errno::EFBIG)
+}
+
+/// Commits `call`, whose first request has `first_part`. It also returns the data of an append.
+async fn try_commit(
+    file: &File,
+    mode: TransactionMode,
+    call: &UnfinishedCall,
+    first_part: Bytes,
+    guard: &impl ChangeGuard,
+) -> Result<(CommitResult, VecDeque<Bytes>)> {
+    let (range, is_append) = (call.remainder, mode == TransactionMode::Append);
+    let mut appended_chunks = VecDeque::new();
+    let mut chunks = read_call_data(call.arguments.buffers.clone(), range, first_part)
+        .await?
+        .inspect_ok(|(_, data)| appended_chunks.extend(is_append.then(|| data.clone())));
+    let mut version = PendingVersion::new(file, mode);
+    while let Some((offset, data)) = chunks.try_next().await? {
+        version.add_part(offset, data).await?;
+    }
+    drop(chunks);
+    Ok((guard.run_change(version.commit()).await?, appended_chunks))
 }
 
 /// Makes the stored `call` return its whole length. The kernel would end it at the first later part

@@ -12,7 +12,7 @@ use fuser::asynchronous::{AttrResponse, EntryResponse};
 use fuser::{Errno, FileAttr, Generation, INodeNo};
 use parking_lot::Mutex;
 use rustc_hash::{FxHashMap, FxHashSet};
-use rustix::fs::{AtFlags, CWD, Mode, OFlags, SeekFrom, Statx, StatxFlags, open, seek, statx};
+use rustix::fs::{AtFlags, CWD, Statx, StatxFlags, statx};
 use tokio::sync::SetOnce;
 
 use crate::caller::cached_status::read_cached_status;
@@ -24,8 +24,6 @@ use crate::kernel_cache::attributes::{VersionStatus, build_attributes};
 use crate::kernel_cache::mount_root::MountRoot;
 
 const MAX_LOOKUP_COUNT: usize = 16;
-/// The kernel ignores the response to each seek that overlaps with the event of a read.
-const MAX_SEEK_COUNT: usize = 10_000;
 
 pub(crate) type Update = (INodeNo, VersionStatus);
 
@@ -88,22 +86,6 @@ impl AttributeLookups {
             Some(path) => Self::request_until_applied(update.1, || read_cached_status(CWD, path)),
             None => lookups.update_through_caller(update),
         };
-        self.run_updates(updates, apply_update).await
-    }
-
-    pub(crate) async fn send_maximum_size(self: &Arc<Self>, numbers: Vec<INodeNo>) -> Result<()> {
-        let updates = numbers.into_iter().map(|number| (number, VersionStatus::FINAL));
-        let apply_update = |_: &Self, path: Option<&Path>, (_, status): Update| {
-            Self::seek_until_applied(path.ok_or(rustix::io::Errno::NOENT)?, status)
-        };
-        self.run_updates(updates.collect(), apply_update).await
-    }
-
-    async fn run_updates(
-        self: &Arc<Self>,
-        updates: Vec<Update>,
-        apply_update: fn(&Self, Option<&Path>, Update) -> rustix::io::Result<()>,
-    ) -> Result<()> {
         let root = self.acquire_root().await;
         let (lookups, path) = (self.clone(), root.build_reserved_path());
         let apply_updates = move || {
@@ -111,7 +93,7 @@ impl AttributeLookups {
                 match lookups
                     .run_on_node(update, || apply_update(&lookups, path.as_deref(), update))
                 {
-                    // The node has been closed meanwhile, or the mount is stopping.
+                    // The node has been closed meanwhile.
                     Err(rustix::io::Errno::BADF) => Ok(()),
                     result => result,
                 }
@@ -165,17 +147,6 @@ impl AttributeLookups {
         Ok(())
     }
 
-    /// A seek holds the inode lock, so no other seek or truncation is in progress when the size changes.
-    fn seek_until_applied(path: &Path, status: VersionStatus) -> rustix::io::Result<()> {
-        let descriptor = open(path, OFlags::RDONLY, Mode::empty())?;
-        for _ in 0..MAX_SEEK_COUNT {
-            if seek(&descriptor, SeekFrom::End(0))? == status.size {
-                return Ok(());
-            }
-        }
-        Err(rustix::io::Errno::AGAIN)
-    }
-
     pub(crate) fn is_updating(&self, number: INodeNo) -> bool {
         self.pending_updates.lock().values().any(|update| update.0 == number)
     }
@@ -202,15 +173,9 @@ impl KernelState {
     }
 
     fn build_update_attributes(&self, (number, status): Update) -> Result<FileAttr> {
-        let mut node = self.get_node(number).map_err(|_| Errno::EBADF)?;
+        let node = self.get_node(number).map_err(|_| Errno::EBADF)?;
         // A write through the node may have extended it since the update began.
         let size = self.cache.find_size(node.get_file_key()?, number);
-        if status == VersionStatus::FINAL {
-            // The helper thread opens the node.
-            node.entry.mode |= libc::S_IRUSR as u16;
-        } else if size.is_some() {
-            self.shutdown.require_running().map_err(|_| Errno::EBADF)?;
-        }
         // The kernel drops the pages if the time differs.
         let mtime = SystemTime::UNIX_EPOCH + status.compute_unique_time();
         let size = size.unwrap_or(status.size);

@@ -4,7 +4,6 @@ use std::time::{Duration, SystemTime};
 
 use fuser::{FileAttr, FileType};
 use piecelog_client::{EntryKind, FileStatus, Version};
-use piecelog_proto::limits::MAX_FILE_BYTES;
 use piecelog_proto::namespace::{ModificationTime, Owner};
 use rustix::process::{getgid, getuid};
 
@@ -22,10 +21,6 @@ pub(crate) struct VersionStatus {
 }
 
 impl VersionStatus {
-    /// What a terminated mount leaves in the kernel.
-    pub(crate) const FINAL: Self =
-        Self { version: Version(u64::MAX), size: MAX_FILE_BYTES, commit_unix_ms: 0 };
-
     pub(crate) fn increment_time(self, distance_ms: u64) -> Self {
         Self { commit_unix_ms: self.commit_unix_ms + distance_ms, ..self }
     }

@@ -97,14 +97,6 @@ impl KernelCache {
         self.find_file(key)?.nodes.lock().get(&number).map(|node| node.status.size)
     }
 
-    pub(crate) fn list_nodes(&self) -> Vec<INodeNo> {
-        let mut numbers = Vec::new();
-        for (cached, _) in self.files.lock().values() {
-            numbers.extend(cached.nodes.lock().keys());
-        }
-        numbers
-    }
-
     /// Records that the kernel extends the node `number` to `end` by itself.
     pub(crate) async fn record_write(&self, key: FileKey, number: INodeNo, end: u64) {
         self.modify_node(key, number, |node| node.status.size = node.status.size.max(end));

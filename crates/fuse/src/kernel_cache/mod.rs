@@ -11,7 +11,6 @@ pub(crate) mod mount_root;
 pub(crate) mod nodes;
 pub(crate) mod read_guard;
 pub(crate) mod service_manager;
-pub(crate) mod shutdown;
 
 use std::io;
 use std::path::Path;
@@ -29,7 +28,6 @@ use crate::kernel_cache::inode_numbers::get_file_number;
 use crate::kernel_cache::latest_nodes::KernelCache;
 use crate::kernel_cache::nodes::{Node, NodeTable};
 use crate::kernel_cache::read_guard::ReadGuard;
-use crate::kernel_cache::shutdown::Shutdown;
 use crate::options::MountOptions;
 
 pub(crate) struct KernelState {
@@ -37,7 +35,6 @@ pub(crate) struct KernelState {
     pub(crate) notifier: OnceLock<Notifier>,
     /// The `st_dev` of all files.
     pub(crate) device: Arc<SetOnce<u64>>,
-    pub(crate) shutdown: Shutdown,
     pub(crate) nodes: Mutex<NodeTable>,
     pub(crate) cache: KernelCache,
     pub(crate) read_guard: ReadGuard,
@@ -50,7 +47,6 @@ impl KernelState {
             options,
             notifier: OnceLock::new(),
             device: device.clone(),
-            shutdown: Shutdown::default(),
             nodes: Mutex::new(NodeTable::new()),
             cache: KernelCache::new(AttributeLookups::new(directory, device)),
             read_guard: ReadGuard::default(),

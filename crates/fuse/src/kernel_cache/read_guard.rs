@@ -98,6 +98,18 @@ impl KernelState {
         self.read_guard.is_running.wait().await;
     }
 
+    /// Fails unless the pages of the latest version are dropped before a copy can use them.
+    pub(crate) fn require_guarded_pages(&self) -> Result<()> {
+        if self.read_guard.is_running.get() == Some(&true) {
+            return Ok(());
+        }
+        tracing::warn!(
+            "without fanotify, the mount cannot map or splice the latest version; open the file \
+             read-only"
+        );
+        Err(Errno::EINVAL)
+    }
+
     /// Fails if a descriptor that reads the latest version could return an earlier one.
     pub(crate) fn require_read_guard(&self) -> Result<()> {
         if self.read_guard.is_running.get() == Some(&true) || self.options.allow_cached_size {
@@ -202,20 +214,24 @@ impl PendingRead {
         // A failure costs only time.
         let _ = self.move_later_events(is_pinned);
         drop(guard);
-        match if is_pinned { Ok(ReadKind::Direct) } else { kind } {
-            Ok(ReadKind::Direct) => self.allow_call(),
-            Ok(_) if self.get_file().as_raw_fd() > MAX_EVENT_DESCRIPTOR => {
+        let kind = match kind {
+            _ if is_pinned => ReadKind::Direct,
+            Ok(kind) => kind,
+            Err(error) if options.accept_unknown_call(thread_id, &error).is_err() => return,
+            // The caller is in another system call, so the read comes from io_uring.
+            Err(error) if error.kind() == io::ErrorKind::Other => ReadKind::Cached,
+            Err(_) => ReadKind::Unknown,
+        };
+        match kind {
+            ReadKind::Direct => self.allow_call(),
+            _ if self.get_file().as_raw_fd() > MAX_EVENT_DESCRIPTOR => {
                 tracing::warn!(thread_id, "refusing over {MAX_EVENT_DESCRIPTOR} concurrent copies");
             }
-            Ok(kind) => drop(thread::Builder::new().spawn(move || {
+            _ => drop(thread::Builder::new().spawn(move || {
                 if let Err(error) = self.allow_after_update(thread_id, kind) {
                     tracing::warn!(thread_id, %error, "refusing a read that uses a cached size");
                 }
             })),
-            Err(error) if options.accept_unknown_call(thread_id, &error).is_ok() => {
-                self.allow_call();
-            }
-            Err(_) => {}
         }
     }
 
@@ -242,7 +258,9 @@ impl PendingRead {
             return restart_call(thread_id, || self.send_response(Response::FAN_DENY));
         }
         self.update_node(|node| node.min_sizes.remove(&thread_id));
-        size?;
+        if size? > cached_size && matches!(kind, ReadKind::Unknown) {
+            return Err(io::Error::other("the file has grown, and the call may be a copy"));
+        }
         self.allow_call();
         Ok(())
     }

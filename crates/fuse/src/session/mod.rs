@@ -15,6 +15,7 @@ use tokio::runtime::Handle;
 use tokio::task::spawn_blocking;
 
 use crate::dispatch::Dispatcher;
+use crate::dispatch::waiting::WaitingDispatcher;
 use crate::files::Files;
 use crate::kernel_cache::KernelState;
 use crate::kernel_cache::service_manager::report_readiness;
@@ -25,7 +26,8 @@ use crate::session::mount_point::MountPoint;
 const SESSION_THREAD_COUNT: usize = 4;
 const READAHEAD_KIB: &str = "1024";
 
-/// Serves the store on `directory` until it is unmounted or `termination` resolves.
+/// Serves the store on `directory` until it is unmounted. Once `termination` resolves, it detaches
+/// the mount, and serves it until the last file is closed.
 pub async fn serve_mount(
     client: Client,
     directory: &Path,
@@ -38,10 +40,8 @@ pub async fn serve_mount(
     let mount_point = MountPoint::open(directory)?;
     let kernel = Arc::new(KernelState::new(&mount_point.path, options));
     let files = Arc::new(Files::new(client.clone(), kernel.clone()));
-    let adapter = AsyncAdapter::with_runtime(
-        Dispatcher::new(client, kernel.clone(), files.clone()),
-        Handle::current(),
-    );
+    let dispatcher = WaitingDispatcher::new(Dispatcher::new(client, kernel.clone(), files.clone()));
+    let adapter = AsyncAdapter::with_runtime(dispatcher.clone(), Handle::current());
     let path = directory.to_owned();
     let mut session =
         spawn_blocking(move || Session::new(adapter, path, &build_config(options))).await??;
@@ -59,12 +59,21 @@ pub async fn serve_mount(
         tracing::info!(%error, "sequential reads use the default readahead of the kernel");
     }
     report_readiness();
+    let stop = async {
+        termination.await;
+        spawn_blocking(move || mount_point.unmount(device, unmounter)).await??;
+        tracing::info!(
+            open_count = dispatcher.count_opens(),
+            "detached; exiting after the last close"
+        );
+        dispatcher.stop_when_idle().await;
+        Ok(())
+    };
     tokio::select! {
-        result = requests => return result?,
-        () = termination => kernel.prepare_unmount().await,
-        _ = files.held_files.renew_holds() => {}
+        result = requests => result?,
+        result = stop => result,
+        () = files.held_files.renew_holds() => Ok(()),
     }
-    spawn_blocking(move || mount_point.unmount(device, unmounter)).await?
 }
 
 fn build_config(options: MountOptions) -> Config {

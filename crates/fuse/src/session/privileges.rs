@@ -13,8 +13,6 @@ const RETAINED_CAPABILITIES: CapabilitySet = CapabilitySet::SYS_ADMIN
     .union(CapabilitySet::SYS_PTRACE)
     // Opens their files in `/proc`.
     .union(CapabilitySet::DAC_READ_SEARCH)
-    // Sends `SIGURG` to one that has a debugger.
-    .union(CapabilitySet::KILL)
     // Lets the holder return to its mount namespace.
     .union(CapabilitySet::SYS_CHROOT);
 

@@ -1,0 +1,228 @@
+//! Lets a request wait for the cluster without making its caller unkillable.
+//!
+//! The kernel keeps even a killed thread until it has a response. As on a hard NFS mount, only a fatal
+//! signal ends the wait: programs do not expect `EINTR` from a regular file. The request is then
+//! dropped, so that it cannot overwrite the data of a restarted job when the outage ends.
+
+use std::ffi::OsStr;
+use std::future::ready;
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use fuser::asynchronous::{
+    AsyncFilesystem, AttrResponse, DirEntList, DirEntListBuilder, EntryResponse, LockResponse,
+    OpenResponse, ReadResponse, RequestContext, StatfsResponse, WriteData,
+};
+use fuser::{
+    CopyFileRangeFlags, Errno, FallocateFlags, FileHandle, Forget, INodeNo, KernelConfig,
+    LockOwner, LockType, Mode, OpenFlags, Owner, RenameFlags, SecurityContext, SetAttr, Whence,
+    WriteFlags,
+};
+use futures::FutureExt;
+use tokio::sync::RwLock;
+use tokio::time::sleep;
+
+use crate::caller::thread_status::{ThreadStatus, has_exited, is_exiting};
+use crate::dispatch::Dispatcher;
+use crate::error::Result;
+
+/// A request that ends within this time is completed even for a killed caller.
+const KILL_POLL_INTERVAL: Duration = Duration::from_millis(500);
+/// The wait after any signal to a caller whose signals the mount cannot read.
+const UNKNOWN_SIGNAL_TIMEOUT: Duration = Duration::from_secs(60);
+/// An exiting thread receives no signals, so it waits only this long for the release of its locks.
+const EXIT_TIMEOUT: Duration = Duration::from_secs(5);
+const IDLE_POLL_INTERVAL: Duration = Duration::from_millis(20);
+
+#[derive(Clone)]
+pub(crate) struct WaitingDispatcher {
+    dispatcher: Arc<Dispatcher>,
+    /// Each request of a caller holds a read guard.
+    request_lock: Arc<RwLock<()>>,
+    /// The number of running closes whose callers have stopped waiting.
+    overdue_close_count: Arc<AtomicUsize>,
+}
+
+impl WaitingDispatcher {
+    pub(crate) fn new(dispatcher: Dispatcher) -> Self {
+        let (request_lock, overdue_close_count) = Default::default();
+        Self { dispatcher: Arc::new(dispatcher), request_lock, overdue_close_count }
+    }
+
+    /// Waits until no file or directory is open and no request is running. No later request is served.
+    pub(crate) async fn stop_when_idle(&self) {
+        loop {
+            if let Ok(guard) = self.request_lock.try_write()
+                && self.dispatcher.count_opens() == 0
+            {
+                return std::mem::forget(guard);
+            }
+            sleep(IDLE_POLL_INTERVAL).await;
+        }
+    }
+
+    pub(crate) fn count_opens(&self) -> usize {
+        self.dispatcher.count_opens()
+    }
+
+    /// Runs `request`, and drops it if its caller is killed. A change may then have been applied.
+    async fn run_request<T>(
+        &self,
+        context: &RequestContext,
+        request: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
+        let _guard = self.request_lock.read().await;
+        tokio::select! {
+            biased;
+            result = request => result,
+            () = wait_for_kill(context) => Err(Errno::EIO),
+        }
+    }
+}
+
+async fn wait_for_kill(context: &RequestContext) {
+    loop {
+        sleep(KILL_POLL_INTERVAL).await;
+        // Readahead outlives its thread, and keeps the file open.
+        if has_exited(context.pid()) {
+            return;
+        }
+        if context.interruptible(ready(())).await.is_err() {
+            match ThreadStatus::read(context.pid()) {
+                Ok(status) if status.is_killed => return,
+                Ok(_) => {}
+                Err(_) => return sleep(UNKNOWN_SIGNAL_TIMEOUT).await,
+            }
+        }
+    }
+}
+
+/// Implements each method by passing its request to the [`Dispatcher`] through `run_request`.
+macro_rules! forward_requests {
+    ($(fn $method:ident($($name:ident: $type:ty),*) -> $response:ty;)*) => {$(
+        async fn $method(&self, context: &RequestContext, $($name: $type),*) -> Result<$response> {
+            self.run_request(context, self.dispatcher.$method(context, $($name),*)).await
+        }
+    )*};
+}
+
+impl AsyncFilesystem for WaitingDispatcher {
+    forward_requests! {
+        fn lookup(parent: INodeNo, name: &OsStr) -> EntryResponse;
+        fn getattr(number: INodeNo, handle: Option<FileHandle>) -> AttrResponse;
+        fn setattr(
+            number: INodeNo, changes: SetAttr, handle: Option<FileHandle>, kill_suid_gid: bool
+        ) -> AttrResponse;
+        fn statfs(number: INodeNo) -> StatfsResponse;
+        fn mkdir(
+            parent: INodeNo, name: &OsStr, mode: Mode, umask: Mode, creator: Owner,
+            labels: &[SecurityContext<'_>]
+        ) -> EntryResponse;
+        fn create(
+            parent: INodeNo, name: &OsStr, mode: Mode, umask: Mode, flags: OpenFlags,
+            kill_suid_gid: bool, creator: Owner, labels: &[SecurityContext<'_>]
+        ) -> (EntryResponse, OpenResponse);
+        fn unlink(parent: INodeNo, name: &OsStr) -> ();
+        fn rmdir(parent: INodeNo, name: &OsStr) -> ();
+        fn rename(
+            parent: INodeNo, name: &OsStr, new_parent: INodeNo, new_name: &OsStr,
+            flags: RenameFlags, creator: Option<Owner>
+        ) -> ();
+        fn opendir(number: INodeNo, flags: OpenFlags) -> OpenResponse;
+        fn readdir(
+            number: INodeNo, handle: FileHandle, offset: u64, builder: DirEntListBuilder
+        ) -> DirEntList;
+        fn open(number: INodeNo, flags: OpenFlags, kill_suid_gid: bool) -> OpenResponse;
+        fn read(
+            number: INodeNo, handle: FileHandle, offset: u64, size: u32, flags: OpenFlags,
+            owner: Option<LockOwner>
+        ) -> ReadResponse;
+        fn write(
+            number: INodeNo, handle: FileHandle, offset: u64, data: WriteData,
+            write_flags: WriteFlags, flags: OpenFlags, owner: Option<LockOwner>
+        ) -> u32;
+        fn fallocate(
+            number: INodeNo, handle: FileHandle, offset: u64, length: u64, mode: FallocateFlags
+        ) -> ();
+        fn lseek(number: INodeNo, handle: FileHandle, offset: u64, whence: Whence) -> u64;
+        fn copy_file_range(
+            source_number: INodeNo, source: FileHandle, source_offset: u64, target_number: INodeNo,
+            target: FileHandle, target_offset: u64, length: u64, flags: CopyFileRangeFlags
+        ) -> u64;
+        fn fsync(number: INodeNo, handle: FileHandle, is_data_only: bool) -> ();
+        fn getlk(
+            number: INodeNo, handle: FileHandle, owner: LockOwner, start: u64, last: u64,
+            lock_type: LockType
+        ) -> Option<LockResponse>;
+        fn setlk(
+            number: INodeNo, handle: FileHandle, owner: LockOwner, start: u64, last: u64,
+            lock_type: LockType, process_id: u32, non_blocking: bool
+        ) -> ();
+        fn flock(
+            number: INodeNo, handle: FileHandle, owner: LockOwner, lock_type: LockType,
+            process_id: u32, non_blocking: bool
+        ) -> ();
+    }
+
+    async fn init(&self, config: &mut KernelConfig) -> io::Result<()> {
+        self.dispatcher.init(config).await
+    }
+
+    async fn forget(&self, forgets: &[Forget]) {
+        self.dispatcher.forget(forgets).await;
+    }
+
+    /// A close releases locks, so it continues without a caller that is killed or exits.
+    async fn flush(
+        &self,
+        context: &RequestContext,
+        number: INodeNo,
+        handle: FileHandle,
+        owner: LockOwner,
+    ) -> Result<()> {
+        let (dispatcher, thread_id) = (self.dispatcher.clone(), context.pid());
+        let mut close =
+            tokio::spawn(
+                async move { dispatcher.close_file(thread_id, number, handle, owner).await },
+            );
+        let wait_for_exit = async {
+            // A process with many files would otherwise wait that long for each.
+            let is_overdue = self.overdue_close_count.load(Relaxed) > 0;
+            sleep(if is_overdue { IDLE_POLL_INTERVAL } else { EXIT_TIMEOUT }).await;
+            while !is_exiting(thread_id) {
+                sleep(KILL_POLL_INTERVAL).await;
+            }
+        };
+        tokio::select! {
+            result = &mut close => return result.unwrap_or(Err(Errno::EIO)),
+            () = wait_for_exit => {}
+        }
+        let count = self.overdue_close_count.clone();
+        count.fetch_add(1, Relaxed);
+        tokio::spawn(close.map(move |_| count.fetch_sub(1, Relaxed)));
+        Err(Errno::EIO)
+    }
+
+    async fn release(
+        &self,
+        number: INodeNo,
+        handle: FileHandle,
+        flags: OpenFlags,
+        owner: Option<LockOwner>,
+        needs_flush: bool,
+    ) -> Result<()> {
+        self.dispatcher.release(number, handle, flags, owner, needs_flush).await
+    }
+
+    async fn releasedir(
+        &self,
+        number: INodeNo,
+        handle: FileHandle,
+        flags: OpenFlags,
+    ) -> Result<()> {
+        self.dispatcher.releasedir(number, handle, flags).await
+    }
+}

@@ -1,0 +1,86 @@
+"""The options for a mount without capabilities neither overwrite data nor return old bytes."""
+
+import errno
+import mmap
+import os
+
+import pytest
+from mount_calls import (
+    MIB,
+    WITHOUT_FANOTIFY,
+    WITHOUT_PTRACE,
+    allow_refusal,
+    copy_range,
+    expect_error,
+    open_failing,
+    read_with_sendfile,
+)
+from process_helpers import pause_processes
+
+NEEDS_ROOT = pytest.mark.skipif(os.geteuid() != 0, reason="only root has a capability to drop")
+
+
+@pytest.fixture
+def untraced_path(start_mount, file):
+    return start_mount("--allow-split-calls", launcher=WITHOUT_PTRACE).path / file.path[1:]
+
+
+@NEEDS_ROOT
+def test_append_flag_of_an_unknown_caller_overwrites_no_data(untraced_path, file):
+    with open_failing(untraced_path, "wb", errno.EPERM) as stream:
+        assert os.pwritev(stream.fileno(), [b"one"], 0, os.RWF_APPEND) == 3
+        file.append(b"two")
+        with expect_error(errno.EPERM):
+            os.pwritev(stream.fileno(), [b"new"], 0, os.RWF_APPEND)
+    assert file.read().data == b"onetwo"
+
+
+@NEEDS_ROOT
+def test_copy_of_an_unknown_caller_returns_no_old_bytes(untraced_path, file):
+    file.write(0, b"old")
+    with (
+        untraced_path.open("r+b") as source,
+        mmap.mmap(source.fileno(), 3, access=mmap.ACCESS_COPY) as mapping,
+    ):
+        for data in (b"one", b"two", b"new"):
+            assert mapping[:] != data
+            file.write(0, data)
+            try:
+                assert read_with_sendfile(source.fileno()) == data
+            except OSError as error:
+                assert error.errno == errno.EINVAL
+
+
+@NEEDS_ROOT
+def test_copy_of_an_unknown_caller_does_not_end_at_the_cached_size(untraced_path, file):
+    with untraced_path.open("r+b") as source:
+        for offset in range(10):
+            file.append(b"x")
+            try:
+                assert copy_range(source.fileno(), untraced_path, offset, MIB) == b"x"
+            except PermissionError:
+                assert copy_range(source.fileno(), untraced_path, offset, MIB) == b"x"
+
+
+def test_mount_without_fanotify_caches_no_page_of_the_latest_version(start_mount, file):
+    file.write(0, b"old")
+    mount = start_mount("--allow-cached-size", launcher=WITHOUT_FANOTIFY)
+    with (
+        open(f"{mount.path}{file.path}", "r+b") as source,
+        mmap.mmap(source.fileno(), 3, access=mmap.ACCESS_COPY) as mapping,
+        open(os.memfd_create("output"), "wb", buffering=0) as output,
+    ):
+        # A missing page gives `EFAULT` here, instead of `SIGBUS`.
+        with expect_error(errno.EFAULT):
+            output.write(mapping)
+        file.write(0, b"new")
+        with allow_refusal():
+            assert read_with_sendfile(source.fileno()) == b"new"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Linux sends no request")
+def test_copy_without_fanotify_does_not_end_at_the_cached_size(start_mount, file):
+    mount = start_mount("--allow-cached-size", launcher=WITHOUT_FANOTIFY)
+    with open(f"{mount.path}{file.path}", "r+b") as source, pause_processes(mount.process.pid):
+        file.append(b"data")
+        assert read_with_sendfile(source.fileno()) == b"data"
