@@ -108,6 +108,7 @@ def create_parser() -> argparse.ArgumentParser:
     node.add_argument("output", type=Path)
     node.add_argument("host", help="as given to `package`")
     node.add_argument("data", type=Path, help="the data directory")
+    node.add_argument("--new-cluster", action="store_true", help="for the first node's first start")
 
     load = add_command("load", run_load)
     load.add_argument("output", type=Path)

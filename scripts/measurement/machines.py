@@ -73,6 +73,8 @@ def run_node(arguments: argparse.Namespace) -> int:
     interface = find_cluster_interface(arguments.package)
     binary = open_package(arguments.package).binary
     command = [binary, "node", "run", config_path, "--data-dir", arguments.data]
+    if arguments.new_cluster:
+        command.append("--new-cluster")
     for directory in [arguments.data, arguments.output]:
         directory.mkdir(parents=True, exist_ok=True)
     with (

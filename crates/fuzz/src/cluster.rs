@@ -23,8 +23,7 @@ pub fn run_simulation<T>(scenario: impl AsyncFnOnce(Simulation) -> T) -> T {
 }
 
 pub fn create_node_options() -> NodeOptions {
-    let mut options = NodeOptions::default();
-    options.root.formation_delay = Default::default();
+    let mut options = NodeOptions { is_new_cluster: true, ..NodeOptions::default() };
     options.raft.segment_bytes = SEGMENT_BYTES;
     options.raft.log_bytes = 2 * SEGMENT_BYTES;
     options.raft.snapshot_frame_bytes = 512;

@@ -31,7 +31,8 @@ fn run_scenario(scenario: impl AsyncFnOnce(&Client, SharedState, FileRequest)) {
         let mut nodes = Vec::new();
         for config in configs.nodes {
             let process = simulation.add_machine(&config.name).start_process();
-            let start = Node::start(process.clone(), config, NodeOptions::default());
+            let options = NodeOptions { is_new_cluster: true, ..NodeOptions::default() };
+            let start = Node::start(process.clone(), config, options);
             nodes.push(process.spawn(start).await.unwrap());
         }
         let connect_client = |environment| {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use piecelog_client::{CONFIG_FILE_NAME, Environment, load_config};
-use piecelog_server::generate_cluster_configs;
+use piecelog_server::{generate_cluster_configs, has_joined_cluster};
 use rustix::process::Signal;
 use serde::{Deserialize, Serialize};
 
@@ -25,6 +25,9 @@ const EXIT_POLL_INTERVAL: Duration = Duration::from_millis(100);
 struct ClusterState {
     nodes: Vec<LocalNode>,
     options: ClusterOptions,
+    /// True until the cluster is known to have formed.
+    #[serde(default)]
+    is_new: bool,
 }
 
 /// Methods that take an `index` into [`Self::nodes`] panic if it is out of range.
@@ -53,7 +56,7 @@ impl LocalCluster {
         })?;
         write_cluster_configs(&directory, &configs)?;
         let nodes = configs.nodes.iter().map(|config| LocalNode::new(&directory, config));
-        let state = ClusterState { nodes: nodes.collect(), options: options.clone() };
+        let state = ClusterState { nodes: nodes.collect(), options: options.clone(), is_new: true };
         let cluster =
             Self { binary: binary.to_owned(), directory, state, is_detached: true, _ports: ports };
         cluster.save_state()?;
@@ -111,6 +114,12 @@ impl LocalCluster {
     /// Starts the nodes that are not running, waits until they have joined and writes are
     /// possible, and returns their indexes.
     pub fn start(&mut self) -> Result<Vec<usize>> {
+        ensure!(
+            self.state.is_new || self.nodes().iter().any(|node| node.data_directory.exists()),
+            "all data directories of the cluster in {:?} are gone: restore them, or delete that \
+             directory to create a new cluster",
+            self.directory
+        );
         let mut started_indexes = Vec::new();
         for index in 0..self.nodes().len() {
             if self.start_node(index)? {
@@ -118,6 +127,9 @@ impl LocalCluster {
             }
         }
         self.wait_until_ready(&started_indexes)?;
+        if std::mem::take(&mut self.state.is_new) {
+            self.save_state()?;
+        }
         started_indexes.retain(|&index| !self.nodes()[index].is_removed());
         Ok(started_indexes)
     }
@@ -127,7 +139,10 @@ impl LocalCluster {
         if self.is_node_running(index)? {
             return Ok(false);
         }
-        self.state.nodes[index].spawn_process(&self.binary, self.is_detached)?;
+        // The command that started the cluster may have been interrupted after the formation.
+        let has_formed = self.nodes().iter().any(|node| has_joined_cluster(&node.data_directory));
+        self.state.is_new &= !has_formed;
+        self.state.nodes[index].spawn_process(&self.binary, self.is_detached, self.state.is_new)?;
         self.save_state()?;
         Ok(true)
     }

@@ -58,11 +58,16 @@ impl LocalNode {
 
     /// Runs `binary node run`. A detached process is outside the caller's process group, so that
     /// it does not receive the signals of the caller's terminal.
-    pub(crate) fn spawn_process(&mut self, binary: &Path, is_detached: bool) -> Result<()> {
+    pub(crate) fn spawn_process(
+        &mut self,
+        binary: &Path,
+        is_detached: bool,
+        is_new_cluster: bool,
+    ) -> Result<()> {
         let log = self.open_log().with_context(|| format!("cannot open {:?}", self.log_file))?;
         let mut command = Command::new(binary);
         command.args(["node", "run"]).arg(&self.config_file);
-        command.env("PIECELOG_NODE_NEW_CLUSTER", self.start_time.is_none().to_string());
+        command.env("PIECELOG_NODE_NEW_CLUSTER", is_new_cluster.to_string());
         command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
         if is_detached {
             command.process_group(0);

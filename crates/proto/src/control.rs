@@ -73,7 +73,12 @@ pub struct GetFormationState {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum FormationState {
-    Unformed { node: NodeId, info: NodeInfo },
+    Unformed {
+        node: NodeId,
+        info: NodeInfo,
+        /// Whether the operator has asked this node to form the cluster.
+        is_new_cluster: bool,
+    },
     Formed(FoundingRecord),
 }
 

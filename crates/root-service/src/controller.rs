@@ -26,7 +26,6 @@ const TICK: Duration = Duration::from_millis(100);
 const PLAN_INTERVAL: Duration = Duration::from_secs(1);
 /// Each node adds this to the interval, which bounds the share of time that planning takes.
 const PLAN_INTERVAL_PER_NODE: Duration = Duration::from_millis(5);
-/// Must be far below [`super::RootOptions::formation_delay`].
 const ANNOUNCEMENT_INTERVAL: Duration = Duration::from_millis(500);
 
 pub(super) struct Controller<'a> {

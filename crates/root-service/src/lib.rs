@@ -47,9 +47,6 @@ pub struct RootOptions {
     pub down_timeout: Duration,
     /// A preferred leader gets its groups back once it has been up for this long.
     pub leader_return_delay: Duration,
-    /// Seeds with empty disks wait this long for an existing cluster to announce itself before they
-    /// form one. It covers `down_timeout` twice, because a new root leader restarts that.
-    pub formation_delay: Duration,
     /// The most entries in one page of a directory listing.
     pub max_page_length: usize,
     /// The number of namespace results that are kept for retries. It must be equal on all nodes.
@@ -62,7 +59,6 @@ impl Default for RootOptions {
             heartbeat_interval: Duration::from_millis(500),
             down_timeout: Duration::from_secs(3),
             leader_return_delay: Duration::from_secs(10),
-            formation_delay: Duration::from_secs(8),
             max_page_length: 2048,
             max_result_count: 100_000,
         }

@@ -30,6 +30,8 @@ struct AddressRecord {
     change_time_ns: i64,
     /// The address of the machine that has replaced this one.
     successor_address: Option<Arc<str>>,
+    /// Tells the machine that had the earlier addresses from one with a block-level clone of its disk.
+    machine_id: Option<String>,
 }
 
 impl ControlValue for AddressRecord {
@@ -44,6 +46,7 @@ pub(crate) struct AddressHistory {
     directories: Arc<DataDirectories>,
     address: Arc<str>,
     change_time_ns: i64,
+    machine_id: Option<String>,
     record: Mutex<AddressRecord>,
 }
 
@@ -53,6 +56,7 @@ impl AddressHistory {
         directories: Arc<DataDirectories>,
         node: NodeId,
         address: Arc<str>,
+        machine_id: Option<String>,
         cached_map: &ClusterMap,
     ) -> Result<Arc<Self>, NodeError> {
         let stored = directories.read_value::<AddressRecord>(RECORD_FILE).await?;
@@ -64,20 +68,28 @@ impl AddressHistory {
             map_version: cached_map.version.max(1),
             change_time_ns,
             successor_address: None,
+            machine_id: None,
         });
         if let Some(address) = record.successor_address {
             return Err(NodeError::Replaced { address });
         }
         record.addresses.insert(address.clone());
-        if record.change_time_ns != change_time_ns {
+        record.machine_id = record.machine_id.or_else(|| machine_id.clone());
+        let has_changed = stored.as_ref() != Some(&record);
+        let record = Mutex::new(record);
+        let history = Self { directories, address, change_time_ns, machine_id, record };
+        if !history.is_original(&history.record.lock()) {
             warn_about_copy();
         }
-        let has_changed = stored.as_ref() != Some(&record);
-        let history = Self { directories, address, change_time_ns, record: Mutex::new(record) };
         if has_changed {
             history.store_record().await;
         }
         Ok(Arc::new(history))
+    }
+
+    /// Returns whether this directory and this machine had the addresses in `record`.
+    fn is_original(&self, record: &AddressRecord) -> bool {
+        (record.change_time_ns, &record.machine_id) == (self.change_time_ns, &self.machine_id)
     }
 
     /// Covers the directories of earlier releases, which were copied without a record.
@@ -93,8 +105,7 @@ impl AddressHistory {
     /// none, because the originals of a copied majority could elect a leader of their own.
     pub(crate) fn list_addresses(&self) -> BTreeSet<Arc<str>> {
         let record = self.record.lock();
-        let is_original = record.change_time_ns == self.change_time_ns;
-        if is_original { record.addresses.clone() } else { BTreeSet::new() }
+        if self.is_original(&record) { record.addresses.clone() } else { BTreeSet::new() }
     }
 
     /// Returns the address of a copy of the data directory that has taken over the identity.
@@ -110,13 +121,13 @@ impl AddressHistory {
         {
             let mut record = self.record.lock();
             let info = map.nodes.get(&record.node);
-            let is_confirmed =
-                record.addresses.len() == 1 && record.change_time_ns == self.change_time_ns;
+            let is_confirmed = record.addresses.len() == 1 && self.is_original(&record);
             if is_confirmed || info.is_none_or(|info| info.address != self.address) {
                 return;
             }
             (record.addresses, record.map_version) = ([self.address.clone()].into(), map.version);
             record.change_time_ns = self.change_time_ns;
+            record.machine_id.clone_from(&self.machine_id);
         }
         self.store_record().await;
     }
@@ -147,7 +158,8 @@ impl AddressHistory {
 
 fn warn_about_copy() {
     tracing::warn!(
-        "the data directory is a copy, so only a root leader can accept a new address; if a \
-         majority has moved, erase the originals, delete the file {RECORD_FILE:?} and restart"
+        "the data directory is a copy or on another machine, so only a root leader can accept a \
+         new address; if a majority has moved, erase any originals, delete the file \
+         {RECORD_FILE:?} and restart"
     );
 }

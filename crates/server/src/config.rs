@@ -4,8 +4,9 @@
 mod tests;
 
 use std::collections::BTreeSet;
+use std::net::SocketAddr;
 use std::path::PathBuf;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use bytesize::ByteSize;
 use piecelog_controller::validation::{validate_name, validate_settings};
@@ -40,10 +41,6 @@ pub struct NodeConfig {
     /// One directory per disk. The first also holds the Raft logs.
     pub data_directories: Vec<PathBuf>,
     pub roles: NodeRoles,
-    /// The first seed forms a cluster only before this time. Later, or without one, seeds with empty
-    /// disks wait for a member of the existing cluster.
-    #[serde(default, with = "humantime_serde", skip_serializing_if = "Option::is_none")]
-    pub formation_deadline: Option<SystemTime>,
     /// The token is the cluster's node token, which also signs all other tokens.
     pub cluster: ClusterAccess,
     /// Required unless `cluster.ca_certificate` is `none`.
@@ -173,7 +170,6 @@ impl NodeConfig {
             failure_domain: None,
             data_directories: vec![data_directory.into()],
             roles: NodeRoles { storage: true, log: true },
-            formation_deadline: None,
             cluster: ClusterAccess::default(),
             tls: None,
             limits: Limits::default(),
@@ -195,6 +191,8 @@ impl NodeConfig {
         for (key, value) in overrides {
             set_value(&mut table, key, parse_value(key, value))?;
         }
+        // The `init` of format version 3 wrote this key, which has no meaning anymore.
+        table.remove("formation_deadline");
         let config: Self = table
             .try_into()
             .map_err(|error| format_error!(InvalidArgument, "{}", describe_toml_error(&error)))?;
@@ -211,7 +209,7 @@ impl NodeConfig {
     pub fn validate(&self) -> Result<()> {
         validate_name("name", &self.name)?;
         validate_name("failure_domain", self.get_failure_domain())?;
-        validate_address("address", &self.address)?;
+        validate_advertised_address(&self.address)?;
         self.listen_address
             .iter()
             .try_for_each(|value| validate_address("listen_address", value))?;
@@ -298,6 +296,18 @@ fn validate_address(key: &str, address: &str) -> Result<()> {
         }),
         "{key} {:?} must have the form host:port",
         redact_secrets(address)
+    );
+    Ok(())
+}
+
+fn validate_advertised_address(address: &str) -> Result<()> {
+    validate_address("address", address)?;
+    let is_wildcard =
+        address.parse().is_ok_and(|parsed: SocketAddr| parsed.ip().to_canonical().is_unspecified());
+    require!(
+        !is_wildcard && !address.ends_with(":0"),
+        "other machines cannot connect to address {address:?}; give a host and port that they \
+         reach, and bind a wildcard with listen_address, or with the key listen of `init`"
     );
     Ok(())
 }

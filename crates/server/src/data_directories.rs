@@ -69,6 +69,8 @@ pub(crate) struct Identity {
     pub(crate) founding: Option<FoundingRecord>,
     /// Whether the node has created its replicas of the groups in which it is a first voter.
     pub(crate) has_founded_groups: bool,
+    /// The name of the node. Format versions before 4 did not record it.
+    pub(crate) name: Option<String>,
 }
 
 impl ControlValue for Identity {
@@ -177,12 +179,23 @@ impl DataDirectories {
     }
 
     /// Returns the stored identity. If it is missing or damaged, stores a new one.
-    pub(crate) async fn load_identity(&self) -> io::Result<Identity> {
-        if let Some(identity) = self.read_value(IDENTITY_FILE).await? {
-            return Ok(identity);
+    pub(crate) async fn load_identity(&self, name: &str) -> Result<Identity, NodeError> {
+        if let Some(identity) = self.read_value::<Identity>(IDENTITY_FILE).await? {
+            let owner = match &identity.name {
+                Some(owner) => Some(owner.clone()),
+                None => (self.load_map().await?)
+                    .and_then(|map| Some(map.nodes.get(&identity.node_id)?.name.clone())),
+            };
+            // Under another node's ID, this process would take that node's place in the cluster.
+            if let Some(actual) = owner.filter(|owner| owner != name) {
+                let (path, expected) = (self.get_identity_path(), name.to_owned());
+                return Err(NodeError::OtherIdentity { path, actual, expected });
+            }
+            return Ok(Identity { name: Some(name.to_owned()), ..identity });
         }
         let node_id = NodeId(generate_id(&self.environment));
-        let identity = Identity { node_id, founding: None, has_founded_groups: false };
+        let name = Some(name.to_owned());
+        let identity = Identity { node_id, founding: None, has_founded_groups: false, name };
         self.store_identity(&identity).await?;
         Ok(identity)
     }
@@ -195,12 +208,16 @@ impl DataDirectories {
         self.main_directory.join(IDENTITY_FILE)
     }
 
-    /// Returns why a start would not find the identity on the device. Returns `None` if the lock
-    /// file is gone too, because a directory that was emptied or unmounted needs a new identity.
-    pub(crate) async fn find_identity_damage(&self) -> Option<io::Error> {
+    /// Returns why a start would not find the identity `node` on the device. Returns `None` if the
+    /// lock file is gone too, because a directory that was emptied or unmounted needs a new identity.
+    pub(crate) async fn find_identity_damage(&self, node: NodeId) -> Option<io::Error> {
         let (file_system, path) = (self.environment.file_system(), self.get_identity_path());
         let error = match read_uncached_control_file::<Identity>(file_system, &path).await {
-            Ok(Some(_)) => return None,
+            Ok(Some(identity)) if identity.node_id == node => return None,
+            Ok(Some(Identity { node_id, .. })) => {
+                let message = format!("{path:?} has the node ID {node_id} instead of {node}");
+                io::Error::new(io::ErrorKind::InvalidData, message)
+            }
             Ok(None) => io::ErrorKind::NotFound.into(),
             Err(error) => error,
         };
@@ -273,6 +290,11 @@ impl DataDirectories {
         let path = self.main_directory.join(name);
         write_control_file(self.environment.file_system(), &path, value).await
     }
+}
+
+/// Returns whether a node has been a member of a formed cluster with the data directory `directory`.
+pub fn has_joined_cluster(directory: &Path) -> bool {
+    directory.join(MAP_FILE).exists()
 }
 
 /// Returns the directory with the newest map that lists its identity. The other identities precede

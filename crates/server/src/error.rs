@@ -20,6 +20,11 @@ pub enum NodeError {
         "data directory {directory:?} belongs to {actual}, but the configuration is of {expected}"
     )]
     OtherNode { directory: PathBuf, actual: String, expected: String },
+    #[error(
+        "{path:?} is the identity of node {actual:?}, but the configuration is of node \
+         {expected:?}; restore the file, or delete it to give the node a new identity"
+    )]
+    OtherIdentity { path: PathBuf, actual: String, expected: String },
     #[error("data directory {0:?} belongs to another cluster that was formed from the same files")]
     OtherFormation(PathBuf),
     #[error(transparent)]

@@ -1,17 +1,16 @@
 //! Forms the cluster exactly once, and gives every node the founding record.
 //!
-//! The first seed is the coordinator. It forms the cluster only when every seed, itself included,
-//! answers that it has no founding record. A wiped node, even the coordinator, therefore never
-//! starts a second cluster: it waits for a seed that has the record, and joins under a new ID.
+//! The first seed is the coordinator. It forms the cluster only if an operator has started a seed
+//! with `--new-cluster`, and every seed answers that it has no founding record. Nodes with empty
+//! disks therefore never start a second cluster: they wait for a member, and join under new IDs.
 //!
-//! If all seeds are wiped, only the other members know of the cluster. The coordinator therefore
-//! forms none after the deadline in its configuration. Before that, it waits for their announcement
-//! first, and a second cluster stops for good if one arrives later.
+//! If an operator forms a second cluster by mistake, its nodes stop for good as soon as the root
+//! leader of the first announces itself.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
@@ -70,7 +69,8 @@ pub(crate) struct Formation {
     directories: Arc<DataDirectories>,
     /// Stays locked while the identity is written, so that no answer precedes durability.
     state: Mutex<State>,
-    formation_delay: Duration,
+    /// Whether the operator has asked this process to form the cluster.
+    is_new_cluster: bool,
     /// The address of a member of an earlier formation that lists this node's address.
     earlier_member: SetOnce<Arc<str>>,
 }
@@ -93,7 +93,7 @@ impl Formation {
         config: NodeConfig,
         directories: Arc<DataDirectories>,
         identity: Identity,
-        formation_delay: Duration,
+        is_new_cluster: bool,
     ) -> Arc<Self> {
         let state = Mutex::new(State { identity, denial_count: 0 });
         Arc::new(Self {
@@ -101,7 +101,7 @@ impl Formation {
             config,
             directories,
             state,
-            formation_delay,
+            is_new_cluster,
             earlier_member: SetOnce::new(),
         })
     }
@@ -123,6 +123,7 @@ impl Formation {
         Ok(FormationState::Unformed {
             node: self.context.node_id,
             info: self.config.describe_node(),
+            is_new_cluster: self.is_new_cluster,
         })
     }
 
@@ -150,7 +151,7 @@ impl Formation {
     /// Returns the founding record once it is durable on this node.
     pub(crate) async fn obtain_record(&self) -> Result<FoundingRecord, NodeError> {
         let start_time = Instant::now();
-        let mut report_time = start_time + self.formation_delay + REPORT_INTERVAL;
+        let mut report_time = start_time + REPORT_INTERVAL;
         loop {
             let denial_count = match &*self.state.lock().await {
                 State { identity: Identity { founding: Some(founding), .. }, .. } => {
@@ -161,9 +162,7 @@ impl Formation {
             match self.poll_seeds().await {
                 PollResult::Formed(founding) => self.adopt_record(founding, denial_count).await?,
                 PollResult::Unformed { nodes, errors }
-                    if self.is_coordinator()
-                        && errors.is_empty()
-                        && start_time.elapsed() >= self.formation_delay =>
+                    if self.is_coordinator() && errors.is_empty() =>
                 {
                     self.adopt_record(self.create_record(nodes)?, denial_count).await?;
                 }
@@ -172,7 +171,8 @@ impl Formation {
                         report_time = Instant::now() + REPORT_INTERVAL;
                         tracing::warn!(
                             ?errors,
-                            "waiting for one seed that has joined, or all seeds"
+                            "waiting for a member of the cluster; to form a new cluster, run all \
+                             seeds, and start one of them with --new-cluster"
                         );
                     }
                     let interval = start_time.elapsed() / 8;
@@ -180,6 +180,10 @@ impl Formation {
                 }
             }
         }
+    }
+
+    pub(crate) fn get_node_id(&self) -> NodeId {
+        self.context.node_id
     }
 
     /// Stores the identity again, because its file is damaged.
@@ -209,16 +213,6 @@ impl Formation {
         }
     }
 
-    fn check_deadline(&self) -> Result<(), String> {
-        let now = Duration::from_millis(self.context.environment.get_unix_ms());
-        match self.config.formation_deadline {
-            Some(deadline) if SystemTime::UNIX_EPOCH + now < deadline => Ok(()),
-            _ => Err("formation_deadline has passed or is absent; if the cluster does not exist \
-                      yet, start this node once with --new-cluster"
-                .into()),
-        }
-    }
-
     fn is_coordinator(&self) -> bool {
         self.config.address == self.config.cluster.seeds[0]
     }
@@ -232,13 +226,19 @@ impl Formation {
             .map(|endpoint| self.context.call_node(&endpoint, &request))
             .collect();
         let (mut nodes, mut errors) = (BTreeMap::new(), Vec::from_iter(self.check_unused().err()));
-        errors.extend(self.check_deadline().err().filter(|_| self.is_coordinator()));
+        let mut is_requested = self.is_new_cluster;
         while let Some(result) = calls.next().await {
             match result {
                 Ok(FormationState::Formed(founding)) => return PollResult::Formed(founding),
-                Ok(FormationState::Unformed { node, info }) => drop(nodes.insert(node, info)),
+                Ok(FormationState::Unformed { node, info, is_new_cluster }) => {
+                    is_requested |= is_new_cluster;
+                    nodes.insert(node, info);
+                }
                 Err(error) => errors.push(error.to_string()),
             }
+        }
+        if self.is_coordinator() && !is_requested {
+            errors.push("no seed was started with --new-cluster".into());
         }
         PollResult::Unformed { nodes, errors }
     }
@@ -279,7 +279,7 @@ impl Formation {
     async fn adopt_record(&self, founding: FoundingRecord, denial_count: u64) -> io::Result<()> {
         let mut state = self.state.lock().await;
         if state.denial_count == denial_count {
-            let identity = Identity { founding: Some(founding), ..state.identity };
+            let identity = Identity { founding: Some(founding), ..state.identity.clone() };
             self.directories.store_identity(&identity).await?;
             state.identity = identity;
         }

@@ -33,13 +33,13 @@ impl IdentityScrubber {
         }
     }
 
-    /// Replaces the file if it is damaged or absent, and then returns its path.
+    /// Replaces the file if it is damaged, absent or of another node, and then returns its path.
     pub(crate) async fn verify_identity(&self) -> Option<PathBuf> {
         let is_discarded = self.is_discarded.lock().await;
         if *is_discarded {
             return None;
         }
-        let damage = self.directories.find_identity_damage().await?;
+        let damage = self.directories.find_identity_damage(self.formation.get_node_id()).await?;
         tracing::warn!(error = %damage, "replacing the damaged identity");
         if let Err(error) = self.formation.rewrite_identity().await {
             tracing::warn!(%error, "cannot store the identity");

@@ -26,6 +26,11 @@ const LAST_HEARTBEAT_TIMEOUT: Duration = Duration::from_millis(200);
 /// Sizes and intervals, which tests make small. [`NodeConfig::limits`] overrides some of them.
 #[derive(Clone, Debug, Default)]
 pub struct NodeOptions {
+    /// Lets the seeds form a cluster if none of them has belonged to one. It must be true only at
+    /// the first start, because seeds that have all lost their disks would form a second cluster.
+    pub is_new_cluster: bool,
+    /// Distinguishes this machine from one that has a block-level clone of its data directory.
+    pub machine_id: Option<String>,
     pub server: ServerOptions,
     pub raft: RaftOptions,
     pub witness: WitnessOptions,

@@ -1,7 +1,5 @@
 //! Generates the credentials and configurations of a new cluster, without any I/O.
 
-use std::time::{Duration, SystemTime};
-
 use piecelog_controller::validation::validate_role_counts;
 use piecelog_proto::{ClusterId, Result, require};
 use piecelog_root_service::token::TokenClaims;
@@ -13,8 +11,6 @@ use crate::{InitialSettings, NodeConfig};
 
 /// The most seeds with each role. The cluster forms only when all seeds are running.
 const MAX_SEEDS_PER_ROLE: usize = 32;
-/// How long new configurations can form a cluster.
-const FORMATION_PERIOD: Duration = Duration::from_secs(24 * 3600);
 
 #[derive(Clone, Debug)]
 pub struct ClusterSpec {
@@ -54,20 +50,11 @@ pub fn generate_cluster_configs(
         token: Secret::generate_token(environment),
         ca_certificate: authority.as_ref().map(|authority| authority.certificate.clone()),
     };
-    let formation_deadline = Some(compute_formation_deadline(environment));
-    let nodes = spec.nodes.into_iter().map(|node| NodeConfig { formation_deadline, ..node });
-    let nodes = nodes
+    let nodes = (spec.nodes.into_iter())
         .map(|node| generate_node_config(node, &access, &spec.settings, authority.as_ref()))
         .collect::<Result<_>>()?;
     let client = ClusterAccess { token: TokenClaims::FIRST_ADMIN.sign(&access.token), ..access };
     Ok(ClusterConfigs { nodes, client, authority })
-}
-
-/// Returns the [`NodeConfig::formation_deadline`] for a cluster that is known not to exist yet.
-pub fn compute_formation_deadline(environment: &Environment) -> SystemTime {
-    SystemTime::UNIX_EPOCH
-        + Duration::from_secs(environment.get_unix_ms() / 1000)
-        + FORMATION_PERIOD
 }
 
 /// Adds credentials to `node`. To grow a cluster, pass the `cluster` and `initial_settings` of any

@@ -50,7 +50,7 @@ impl Services {
     ) -> Result<Arc<Self>, NodeError> {
         let directories = Arc::new(DataDirectories::open(environment.clone(), config).await?);
         check_conflict_record(&directories).await?;
-        let identity = directories.load_identity().await?;
+        let identity = directories.load_identity(&config.name).await?;
         let context = NodeContext {
             environment: environment.clone(),
             node_id: identity.node_id,
@@ -61,8 +61,9 @@ impl Services {
             context.cluster_router.install_map(map);
         }
         let (address, map) = (config.address.as_str().into(), context.cluster_router.get_map());
+        let (node, machine_id) = (context.node_id, options.machine_id.clone());
         let addresses =
-            AddressHistory::open(directories.clone(), context.node_id, address, &map).await?;
+            AddressHistory::open(directories.clone(), node, address, machine_id, &map).await?;
         let directory = directories.get_identity_directory(context.node_id);
         let roles = config.roles;
         let (replicas, storage) = join(
@@ -88,7 +89,7 @@ impl Services {
             config.clone(),
             directories.clone(),
             identity,
-            options.root.formation_delay,
+            options.is_new_cluster,
         );
         let identity_scrubber = IdentityScrubber::new(directories.clone(), formation.clone());
         Ok(Arc::new(Self {

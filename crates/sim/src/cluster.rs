@@ -74,10 +74,11 @@ impl Cluster {
     }
 
     fn start_node(&self, config: NodeConfig) -> Rc<SimulatedNode> {
+        let is_new_cluster = self.nodes.borrow().is_empty();
         let node = SimulatedNode::new(
             self.simulation.add_machine(&config.name),
             config,
-            self.node_options.clone(),
+            NodeOptions { is_new_cluster, ..self.node_options.clone() },
         );
         node.start_process();
         let node = Rc::new(node);

@@ -44,8 +44,10 @@ impl SimulatedNode {
             return;
         }
         let environment = self.machine.start_process();
-        let start =
-            Node::start(environment.clone(), self.config.clone(), self.options.borrow().clone());
+        let options = self.options.borrow().clone();
+        // An operator asks for a formation only at the first start.
+        self.options.borrow_mut().is_new_cluster = false;
+        let start = Node::start(environment.clone(), self.config.clone(), options);
         let node = self.node.clone();
         self.process.replace(Some(environment.spawn(async move {
             match start.await {

@@ -40,7 +40,6 @@ pub(crate) fn generate_settings(random: &Random) -> InitialSettings {
 
 pub(crate) fn generate_node_options(random: &Random) -> NodeOptions {
     let mut options = NodeOptions::default();
-    options.root.formation_delay = Duration::ZERO;
 
     let raft = &mut options.raft;
     raft.segment_bytes = random.choose_value(&[64 << 10, 256 << 10]);

@@ -9,6 +9,7 @@ use piecelog_client::{find_config_path, get_default_cluster_directory};
 use piecelog_launcher::{ClusterOptions, LocalCluster};
 use serde_json::json;
 
+use super::node::directories::parse_directory;
 use super::settings::SettingsArguments;
 use crate::arguments::GlobalOptions;
 use crate::output::print_message;
@@ -33,7 +34,7 @@ impl ClusterCommand {
 #[derive(Args)]
 pub struct DirectoryArgument {
     /// Directory of the cluster [default: ~/.local/share/piecelog/cluster]
-    #[arg(long = "dir", value_name = "DIR")]
+    #[arg(long = "dir", value_name = "DIR", value_parser = parse_directory)]
     directory: Option<PathBuf>,
 }
 

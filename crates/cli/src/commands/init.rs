@@ -1,6 +1,6 @@
 //! `init`: generates the configurations of a multi-machine cluster, or of further nodes for one.
 
-use std::net::{Ipv6Addr, SocketAddr};
+use std::net::Ipv6Addr;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
@@ -14,6 +14,7 @@ use piecelog_proto::cluster::{ClusterSettings, NodeRoles};
 use piecelog_server::{ClusterSpec, NodeConfig, generate_cluster_configs, generate_node_config};
 use serde_json::json;
 
+use super::node::directories::parse_directory;
 use super::rotate_ca::read_issuing_authority;
 use super::settings::SettingsArguments;
 use crate::arguments::GlobalOptions;
@@ -41,6 +42,7 @@ pub struct InitCommand {
     nodes: Vec<NodeConfig>,
     /// Data directory of each node that names none
     #[arg(long = "data-dir", value_name = "DIR", default_value = "/var/lib/piecelog")]
+    #[arg(value_parser = parse_directory)]
     data_directory: PathBuf,
     /// Add the nodes to the cluster whose files are in DIR
     #[arg(long)]
@@ -117,8 +119,15 @@ impl InitCommand {
         let client_config = format_path(&self.directory.join(CONFIG_FILE_NAME));
         let report = json!({ "config": client_config, "nodes": Vec::from_iter(nodes) });
         options.print_change(&report, format_table(["NODE", "ADDRESS", "CONFIGURATION"], rows));
+        let formation_step = match self.add {
+            true => "",
+            false => {
+                "To form the cluster, add --new-cluster to the first start of the first node.\n"
+            }
+        };
         print_message(format_args!(
             "\nCopy each configuration to its machine, and run `piecelog node run FILE` there.\n\
+             {formation_step}\
              {client_config} holds an admin token. No node or client needs {AUTHORITY_FILE_NAME}."
         ));
     }
@@ -137,7 +146,7 @@ fn parse_node(text: &str) -> Result<NodeConfig> {
         match (key.trim(), value.trim()) {
             ("name", name) => spec.name = name.to_owned(),
             ("domain", domain) => spec.failure_domain = Some(domain.to_owned()),
-            ("data", directory) => spec.data_directories.push(directory.into()),
+            ("data", directory) => spec.data_directories.push(parse_directory(directory)?),
             ("listen", address) => spec.listen_address = Some(add_default_port(address)),
             ("metrics", address) => spec.metrics_address = Some(address.to_owned()),
             ("role", "storage") => spec.roles = NodeRoles { storage: true, log: false },
@@ -148,12 +157,6 @@ fn parse_node(text: &str) -> Result<NodeConfig> {
     }
     ensure!(!spec.name.contains('/'), "name {:?} contains \"/\"", spec.name);
     ensure!(address.parse::<Ipv6Addr>().is_err(), "IPv6 address {address:?} must be in brackets");
-    let is_wildcard =
-        spec.address.parse().is_ok_and(|parsed: SocketAddr| parsed.ip().is_unspecified());
-    ensure!(
-        !is_wildcard && !spec.address.ends_with(":0"),
-        "other machines cannot connect to address {address:?}; use the key listen to bind it"
-    );
     Ok(spec)
 }
 
@@ -185,9 +188,15 @@ mod tests {
         assert_eq!(spec.roles, NodeRoles { storage: true, log: false });
         assert_eq!(spec.failure_domain.as_deref(), Some("rack-1"));
         assert_eq!(spec.data_directories, ["/d1", "/d2"].map(PathBuf::from));
-        for text in
-            ["a,rack-1", "a,role=both", "a,color=red", "a,name=../b", "::1", "0.0.0.0", "a:0"]
-        {
+        for text in [
+            "a,rack-1",
+            "a,role=both",
+            "a,color=red",
+            "a,name=../b",
+            "::1",
+            "a,data=~/d",
+            "a,data=$HOME/d",
+        ] {
             assert!(parse_node(text).is_err(), "{text}");
         }
     }

@@ -1,6 +1,7 @@
 //! `node`: runs one node, or changes its membership.
 
 mod drain;
+pub mod directories;
 mod recover;
 mod run;
 

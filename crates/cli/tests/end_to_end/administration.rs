@@ -21,7 +21,8 @@ fn initialized_cluster_runs_grows_and_shrinks() {
 
     cli.run(&format!("init --dir {directory} --log-groups 2 {a} {b} {c}"));
     cli.assert_failure(&format!("init --dir {directory} {a} {b} {c}"), 1, "already exists");
-    let [mut node_a, mut node_b, _node_c] = ["a", "b", "c"].map(start_node);
+    let mut node_a = cli.spawn(&format!("node run {directory}/nodes/a.toml --new-cluster"));
+    let [mut node_b, _node_c] = ["b", "c"].map(start_node);
     assert_eq!(cli.run_with_input("put - /file", "saved"), "1");
     let status = cli.read_json("status");
     assert_eq!(status["nodes"][0]["failure_domain"], "rack-a");
@@ -45,7 +46,7 @@ fn initialized_cluster_runs_grows_and_shrinks() {
 }
 
 #[test]
-fn new_cluster_flag_overrides_a_past_formation_deadline() {
+fn new_cluster_flag_forms_a_cluster_and_is_refused_afterwards() {
     let temporary = TempDir::new().unwrap();
     let directory = temporary.path().display();
     let cli = Cli::new(temporary.path().join("client.toml"));
@@ -56,9 +57,41 @@ fn new_cluster_flag_overrides_a_past_formation_deadline() {
     });
     cli.run(&format!("init --dir {directory} --log-groups 1 {}", nodes.join(" ")));
     let options = "--new-cluster --set formation_deadline=2020-01-01T00:00:00Z";
-    let _nodes = ["a", "b", "c"]
-        .map(|name| cli.spawn(&format!("node run {directory}/nodes/{name}.toml {options}")));
+    let command_lines =
+        ["a", "b", "c"].map(|name| format!("node run {directory}/nodes/{name}.toml {options}"));
+    let nodes = command_lines.each_ref().map(|command_line| cli.spawn(command_line));
     assert_eq!(cli.run_with_input("put - /file", "saved"), "1");
+    wait_until("a stores the map", || temporary.path().join("a/cluster-map").exists());
+    drop(nodes);
+    cli.assert_failure(&command_lines[0], 1, "without --new-cluster");
+}
+
+#[test]
+fn a_data_directory_never_depends_on_the_working_directory() {
+    let cluster = TestCluster::start();
+    let (cli, directory) = (&cluster.cli, cluster.directory().display());
+    let run = format!("node run {}", cluster.nodes()[0].config_file.display());
+    for path in ["~/piecelog", "$HOME/piecelog"] {
+        for command_line in [
+            format!("init --dir {directory} --add --node localhost:1,data={path}"),
+            format!("init --dir {directory} --add --node localhost:1 --data-dir={path}"),
+            format!("cluster down --dir={path}"),
+            format!("{run} --data-dir={path}"),
+        ] {
+            cli.assert_failure(&command_line, 2, "give an absolute path");
+        }
+        let mut command = cli.build_command(&run);
+        command.env("PIECELOG_NODE_SET", format!("data_directories=['{path}']"));
+        command.assert().code(1).stderr(predicates::str::contains("give an absolute path"));
+    }
+}
+
+#[test]
+fn a_local_cluster_is_not_formed_again_without_its_data() {
+    let mut cluster = TestCluster::start();
+    (0..3).for_each(|index| cluster.wipe_node(index).unwrap());
+    let message = cluster.start().unwrap_err().to_string();
+    assert!(message.contains("all data directories"), "{message}");
 }
 
 #[test]

@@ -27,10 +27,14 @@ async fn overrides_replace_values_and_errors_name_the_key() {
     };
     assert_eq!(parse("listen_address", "[::]:1").unwrap().listen_address.unwrap(), "[::]:1");
     assert_eq!(parse("failure_domain", "7").unwrap().get_failure_domain(), "7");
+    parse("formation_deadline", "'2027-01-10T12:00:00Z'").unwrap();
     let settings = parse("initial_settings.history_size", "1MiB").unwrap().initial_settings;
     assert_eq!(settings.history_size, ByteSize(1 << 20));
     for (key, value) in [
         ("address", "no-port"),
+        ("address", "0.0.0.0:7400"),
+        ("address", "[::]:7400"),
+        ("address", "a:0"),
         ("adress", "a:1"),
         ("name", ""),
         ("data_directories", "[]"),

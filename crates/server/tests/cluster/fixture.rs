@@ -1,5 +1,6 @@
 //! A simulated cluster whose nodes a test starts, stops and wipes by index.
 
+use std::cell::Cell;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -28,7 +29,10 @@ pub struct TestCluster {
     pub environment: Environment,
     pub configs: ClusterConfigs,
     pub machines: Vec<Machine>,
-    pub formation_delay: Duration,
+    /// Whether nodes start with `--new-cluster`. [`Self::wait_until_ready`] resets it.
+    pub is_new_cluster: Cell<bool>,
+    /// The machine ID with which nodes start.
+    pub machine_id: Option<String>,
     nodes: Vec<Option<Node>>,
 }
 
@@ -46,7 +50,8 @@ pub fn run_unstarted(seed: u64, spec: ClusterSpec, scenario: impl AsyncFnOnce(&m
             environment,
             configs,
             machines,
-            formation_delay: Duration::ZERO,
+            is_new_cluster: Cell::new(true),
+            machine_id: Some("original".into()),
             nodes,
         })
         .await;
@@ -109,7 +114,8 @@ impl TestCluster {
         options.raft.segment_bytes = 256 << 10;
         options.raft.log_bytes = 1 << 20;
         options.storage.store.segment_bytes = 8 << 20;
-        options.root.formation_delay = self.formation_delay;
+        options.is_new_cluster = self.is_new_cluster.get();
+        options.machine_id.clone_from(&self.machine_id);
         options.root.max_page_length = 100;
         options.history.max_lease_count = MAX_LEASE_COUNT;
         let start = Node::start(environment.clone(), self.configs.nodes[index].clone(), options);
@@ -190,6 +196,7 @@ impl TestCluster {
             (!problems.concat().is_empty()).then(|| format!("{problems:?}"))
         })
         .await;
+        self.is_new_cluster.set(false);
     }
 
     pub async fn wait_for_map(&self, condition: impl Fn(&ClusterMap) -> bool) {

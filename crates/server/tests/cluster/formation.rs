@@ -3,13 +3,15 @@
 use std::path::Path;
 use std::time::Duration;
 
+use bytes::Bytes;
+use piecelog_admin::verify_path;
 use piecelog_proto::checksum::compute_checksum;
 use piecelog_proto::{ErrorKind, FORMAT_VERSION};
 use piecelog_runtime::{FileSystem, OpenMode};
 use piecelog_server::{Node, NodeError, NodeOptions};
 use tokio::time::sleep;
 
-use crate::fixture::{create_spec, read_text, run_cluster, run_unstarted};
+use crate::fixture::{TestCluster, create_spec, read_text, run_cluster, run_unstarted};
 
 #[test]
 fn the_cluster_forms_only_when_all_seeds_run() {
@@ -21,6 +23,22 @@ fn the_cluster_forms_only_when_all_seeds_run() {
         cluster.wait_until_ready().await;
         assert_eq!(cluster.get_map().raft_groups.len(), 9);
     });
+}
+
+#[test]
+fn the_cluster_forms_only_when_a_seed_is_asked_to_form_it() {
+    for index in 0..3 {
+        run_unstarted(1, create_spec(3), async |cluster| {
+            cluster.is_new_cluster.set(false);
+            cluster.start_nodes(0..3).await;
+            sleep(Duration::from_secs(60)).await;
+            assert_eq!(cluster.get_map().version, 0);
+            cluster.cut_power(index);
+            cluster.is_new_cluster.set(true);
+            cluster.start_nodes([index]).await;
+            cluster.wait_until_ready().await;
+        });
+    }
 }
 
 #[test]
@@ -54,6 +72,7 @@ fn a_majority_of_empty_disks_never_forms_a_second_cluster() {
         (0..3).for_each(|index| cluster.cut_power(index));
         let images = [0, 1].map(|index| cluster.machines[index].disk().copy_files());
         (0..2).for_each(|index| cluster.wipe_node(index));
+        cluster.is_new_cluster.set(true);
         cluster.start_nodes(0..2).await;
         sleep(Duration::from_secs(10)).await;
         assert_eq!(cluster.get_map().version, 0);
@@ -76,6 +95,7 @@ fn a_disk_of_an_earlier_formation_stays_apart_from_a_later_one() {
         let images = [0, 1, 2].map(|index| cluster.machines[index].disk().copy_files());
         let old_version = cluster.get_map().version;
         (0..3).for_each(|index| cluster.wipe_node(index));
+        cluster.is_new_cluster.set(true);
         cluster.start_nodes(0..3).await;
         while cluster.get_map().version <= old_version {
             cluster.wait_until_ready().await;
@@ -95,6 +115,7 @@ fn a_disk_of_an_earlier_formation_stays_apart_from_a_later_one() {
 #[test]
 fn nodes_that_all_lack_their_first_disk_form_no_new_cluster() {
     run_cluster(3, async |cluster, _| {
+        cluster.is_new_cluster.set(true);
         for first_directory in ["/data", "/unmounted", "/data"] {
             for index in 0..3 {
                 cluster.cut_power(index);
@@ -129,6 +150,34 @@ fn a_foreign_data_directory_is_refused_and_left_intact() {
         cluster.configs.nodes[0].data_directories.insert(0, "/new".into());
         cluster.start_nodes([0]).await;
         assert_eq!(cluster.get_node_id(0), node_id);
+    });
+}
+
+async fn read_identity(cluster: &TestCluster, index: usize) -> Bytes {
+    let disk = cluster.machines[index].disk();
+    let file = disk.open_file(Path::new("/data/identity"), OpenMode::Existing).await.unwrap();
+    file.read_at(0, file.get_metadata().await.unwrap().length as usize).await.unwrap()
+}
+
+async fn write_identity(cluster: &TestCluster, index: usize, content: Bytes) {
+    let disk = cluster.machines[index].disk();
+    let file = disk.open_file(Path::new("/data/identity"), OpenMode::Existing).await.unwrap();
+    file.set_length(0).await.unwrap();
+    file.write_and_sync_at(0, vec![content]).await.unwrap();
+}
+
+#[test]
+fn the_identity_of_another_node_is_replaced_by_fsck_and_refused_at_a_start() {
+    run_cluster(3, async |cluster, client| {
+        let (foreign, own) = (read_identity(cluster, 0).await, read_identity(cluster, 1).await);
+        write_identity(cluster, 1, foreign.clone()).await;
+        assert!(!verify_path(client, "/", drop).await.unwrap().is_success());
+        assert_eq!(read_identity(cluster, 1).await, own);
+
+        write_identity(cluster, 1, foreign).await;
+        cluster.cut_power(1);
+        let error = cluster.try_start_node(1).await.unwrap_err();
+        assert!(matches!(error, NodeError::OtherIdentity { .. }), "{error}");
     });
 }
 

@@ -138,12 +138,18 @@ async fn remove_address_record(cluster: &TestCluster, index: usize) {
 }
 
 /// `prepare_copy` runs before a copy gets its new address.
-fn check_copied_majority(prepare_copy: impl AsyncFn(&mut TestCluster, usize)) {
+fn check_copied_majority(
+    is_block_level: bool,
+    prepare_copy: impl AsyncFn(&mut TestCluster, usize),
+) {
     run_address_change(1, create_spec(3), async |cluster| {
         (0..2).for_each(|index| cluster.cut_power(index));
         for index in 0..2 {
             let disk = cluster.machines[index].disk();
-            disk.restore_files(disk.copy_files());
+            match is_block_level {
+                true => cluster.machine_id = Some("clone".into()),
+                false => disk.restore_files(disk.copy_files()),
+            }
             prepare_copy(cluster, index).await;
             set_port(cluster, index, 8000);
         }
@@ -158,8 +164,13 @@ fn check_copied_majority(prepare_copy: impl AsyncFn(&mut TestCluster, usize)) {
 }
 
 #[test]
+fn block_level_clones_of_a_majority_on_other_machines_wait_for_the_operator() {
+    check_copied_majority(true, async |_, _| {});
+}
+
+#[test]
 fn a_copied_majority_waits_until_the_operator_has_erased_its_originals() {
-    check_copied_majority(async |_, _| {});
+    check_copied_majority(false, async |_, _| {});
 }
 
 #[test]
@@ -171,7 +182,7 @@ fn a_copied_majority_of_a_release_without_address_records_waits() {
         const MAGIC: [u8; 8] = *b"PLGCLMAP";
     }
 
-    check_copied_majority(async |cluster, index| {
+    check_copied_majority(false, async |cluster, index| {
         remove_address_record(cluster, index).await;
         let (disk, path) = (cluster.machines[index].disk(), "/data/cluster-map".as_ref());
         let CachedMap(map) = read_control_file(disk, path).await.unwrap().unwrap();
@@ -182,7 +193,7 @@ fn a_copied_majority_of_a_release_without_address_records_waits() {
 
 #[test]
 fn a_copied_majority_waits_although_it_first_started_with_its_old_addresses() {
-    check_copied_majority(async |cluster, index| {
+    check_copied_majority(false, async |cluster, index| {
         cluster.start_nodes([index]).await;
         sleep(Duration::from_secs(3)).await;
         cluster.cut_power(index);

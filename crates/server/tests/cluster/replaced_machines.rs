@@ -1,10 +1,10 @@
 //! Machines that were replaced, copied or wiped return to the cluster.
 
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use piecelog_proto::cluster::NodeState;
 use piecelog_proto::membership::NodeChange;
-use piecelog_server::{NodeError, RootOptions};
+use piecelog_server::NodeError;
 use piecelog_sim_platform::DirectoryFault;
 use tokio::time::sleep;
 
@@ -93,7 +93,6 @@ async fn wipe_drained_seeds(cluster: &mut TestCluster, is_partitioned: bool) {
     }
     (0..3).for_each(|index| cluster.wipe_node(index));
     set_partition(cluster, is_partitioned);
-    cluster.formation_delay = RootOptions::default().formation_delay;
     cluster.start_nodes(0..3).await;
     sleep(Duration::from_secs(30)).await;
 }
@@ -120,11 +119,9 @@ fn drained_seeds_with_new_disks_join_the_running_cluster() {
     });
 }
 
-fn check_wipe_during_partition(convert_deadline: fn(SystemTime) -> Option<SystemTime>) {
-    run_cluster(3, async move |cluster, _| {
-        for config in &mut cluster.configs.nodes {
-            config.formation_deadline = convert_deadline(config.formation_deadline.unwrap());
-        }
+#[test]
+fn drained_seeds_with_new_disks_form_no_cluster_during_a_partition() {
+    run_cluster(3, async |cluster, _| {
         wipe_drained_seeds(cluster, true).await;
         set_partition(cluster, false);
         sleep(Duration::from_secs(30)).await;
@@ -133,21 +130,11 @@ fn check_wipe_during_partition(convert_deadline: fn(SystemTime) -> Option<System
 }
 
 #[test]
-fn drained_seeds_with_new_disks_form_no_cluster_during_a_partition() {
-    check_wipe_during_partition(|deadline| Some(deadline - Duration::from_secs(24 * 3600)));
-    check_wipe_during_partition(|_| None);
-}
-
-#[test]
-#[should_panic(expected = "the seeds formed a second cluster")]
-fn drained_seeds_with_new_disks_form_no_cluster_before_the_formation_deadline() {
-    check_wipe_during_partition(Some);
-}
-
-#[test]
 fn a_second_cluster_stops_when_the_first_reaches_it() {
     run_cluster(3, async |cluster, _| {
+        cluster.is_new_cluster.set(true);
         wipe_drained_seeds(cluster, true).await;
+        cluster.is_new_cluster.set(false);
         set_partition(cluster, false);
         for index in 0..3 {
             let error = cluster.wait_for_failure(index).await;

@@ -3,20 +3,23 @@
 use std::num::NonZero;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use clap::Args;
 use piecelog_launcher::config_files::read_node_config;
 use piecelog_rpc::check_reloadable_file;
 use piecelog_runtime::{Environment, run_node_runtime};
-use piecelog_server::{Node, NodeConfig, NodeError, NodeOptions, compute_formation_deadline};
+use piecelog_server::{Node, NodeConfig, NodeError, NodeOptions, has_joined_cluster};
 use rustix::process::{Resource, getrlimit};
 use tokio::signal::unix::{SignalKind, signal};
 
+use super::directories::{check_configured_directory, parse_directory};
 use crate::arguments::GlobalOptions;
 use crate::exit_code::UsageError;
 use crate::process::{listen_for_termination, log_reload};
+
+const NEW_CLUSTER_VARIABLE: &str = "PIECELOG_NODE_NEW_CLUSTER";
+const MACHINE_ID_PATH: &str = "/etc/machine-id";
 
 /// A flag overrides its environment variable, which overrides the file.
 #[derive(Args)]
@@ -32,13 +35,13 @@ pub struct RunCommand {
     metrics: Option<String>,
     /// One data directory per disk, instead of the key data_directories
     #[arg(long = "data-dir", value_name = "DIR", value_delimiter = ',')]
-    #[arg(env = "PIECELOG_NODE_DATA_DIR")]
+    #[arg(env = "PIECELOG_NODE_DATA_DIR", value_parser = parse_directory)]
     data_directories: Vec<PathBuf>,
     /// Number of threads that run requests [default: one per core]
     #[arg(long = "threads", value_name = "N", env = "PIECELOG_NODE_THREADS")]
     thread_count: Option<NonZero<u8>>,
-    /// State that no cluster was formed from these files yet, so that it forms at once, also after formation_deadline
-    #[arg(long, env = "PIECELOG_NODE_NEW_CLUSTER")]
+    /// Form the cluster once all seeds run; give it to one seed, and only at its first start
+    #[arg(long, env = NEW_CLUSTER_VARIABLE)]
     new_cluster: bool,
     /// Override any key of the file, such as failure_domain=rack-2 or roles.log=false
     #[arg(long = "set", value_name = "KEY=VALUE", value_parser = parse_override)]
@@ -54,6 +57,10 @@ impl RunCommand {
         let core_count = std::thread::available_parallelism()?;
         let thread_count = self.thread_count.map_or(core_count, Into::into);
         let config = self.load_config(path)?;
+        config.data_directories.iter().try_for_each(|path| check_configured_directory(path))?;
+        if self.new_cluster {
+            check_first_start(&config)?;
+        }
         let disk_count = config.data_directories.len();
         let run_node = async |environment| self.run_node(environment, path, config).await;
         match run_node_runtime(thread_count, disk_count, run_node)?? {
@@ -75,16 +82,16 @@ impl RunCommand {
         &self,
         environment: Environment,
         path: &Path,
-        mut config: NodeConfig,
+        config: NodeConfig,
     ) -> Result<Option<NodeError>> {
         let mut hangup = signal(SignalKind::hangup())?;
-        let mut options = NodeOptions::default();
+        let mut options = NodeOptions {
+            is_new_cluster: self.new_cluster,
+            machine_id: read_machine_id(),
+            ..NodeOptions::default()
+        };
         if let Some(limit) = getrlimit(Resource::Nofile).current {
             options.apply_descriptor_limit(limit as usize, config.data_directories.len());
-        }
-        if self.new_cluster {
-            options.root.formation_delay = Duration::ZERO;
-            config.formation_deadline = Some(compute_formation_deadline(&environment));
         }
         let mut node = match Node::start(environment, config, options).await {
             Ok(node) => node,
@@ -119,16 +126,35 @@ impl RunCommand {
     }
 }
 
+/// Refuses a flag that was left in a unit file, where it would form an empty cluster on the day on
+/// which all seeds start without their disks.
+fn check_first_start(config: &NodeConfig) -> Result<()> {
+    if let Some(directory) = config.data_directories.iter().find(|path| has_joined_cluster(path)) {
+        bail!(
+            "data directory {directory:?} already belongs to a cluster; start the node without \
+             --new-cluster and {NEW_CLUSTER_VARIABLE}, which are only for the first start"
+        );
+    }
+    Ok(())
+}
+
+/// Returns `None` on a system without a machine ID, such as many containers.
+fn read_machine_id() -> Option<String> {
+    let text = std::fs::read_to_string(MACHINE_ID_PATH).ok()?;
+    Some(text.trim().to_owned()).filter(|id| !id.is_empty())
+}
+
 fn parse_override(text: &str) -> Result<(String, String)> {
     let (key, value) = text.split_once('=').context("expected KEY=VALUE")?;
     Ok((key.trim().to_owned(), value.trim().to_owned()))
 }
 
-/// Replaces the process with a new one that has the same PID and arguments.
+/// Replaces the process with a new one that has the same PID and arguments, but forms no cluster.
 fn restart_process() -> Result<()> {
     let mut arguments = std::env::args_os();
     let program_name = arguments.next().unwrap_or_default();
-    let error =
-        std::process::Command::new("/proc/self/exe").arg0(program_name).args(arguments).exec();
+    let mut command = std::process::Command::new("/proc/self/exe");
+    command.arg0(program_name).args(arguments.filter(|argument| argument != "--new-cluster"));
+    let error = command.env_remove(NEW_CLUSTER_VARIABLE).exec();
     Err(error).context("cannot restart the process")
 }
