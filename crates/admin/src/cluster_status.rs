@@ -9,8 +9,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use piecelog_client::Client;
 use piecelog_proto::cluster::{
-    ClusterMap, NodeInfo, NodeState, QUORUM_COUNT, RedundancyScheme, StorageGroup,
-    StorageMembership,
+    ClusterMap, NodeInfo, QUORUM_COUNT, RedundancyScheme, StorageGroup, StorageMembership,
 };
 use piecelog_proto::disks::LogDiskFault;
 use piecelog_proto::log::LogGroupStatus;
@@ -192,7 +191,7 @@ impl ClusterStatus {
     fn new(map: &ClusterMap, mut nodes: Vec<NodeStatus>) -> Self {
         for node in &mut nodes {
             node.is_up_in_map = map.is_node_up(node.id);
-            node.is_drained = node.state == NodeState::Draining && map.count_groups(node.id) == 0;
+            node.is_drained = node.state.is_draining() && map.count_groups(node.id) == 0;
         }
         let raft_groups = map.raft_groups.iter();
         let raft_groups: Vec<_> =

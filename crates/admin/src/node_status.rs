@@ -12,7 +12,7 @@ use piecelog_proto::repair::GetShardBytes;
 use piecelog_proto::statistics::{GetRequestStatistics, RequestSample};
 use piecelog_proto::storage::{GetStorageStatus, StorageStatus};
 use piecelog_proto::{GroupId, NodeId, Request, RpcError};
-use serde::Serialize;
+use serde::{Serialize, Serializer};
 use tokio::time::Instant;
 
 /// A node that takes longer to answer is reported as down.
@@ -25,6 +25,7 @@ pub struct NodeStatus {
     pub address: String,
     pub roles: NodeRoles,
     pub failure_domain: String,
+    #[serde(serialize_with = "serialize_state")]
     pub state: NodeState,
     /// Whether the node answered, directly or through a relay.
     pub is_up: bool,
@@ -54,6 +55,10 @@ pub struct NodeStatus {
     pub(crate) replicas: Vec<ReplicaStatus>,
     #[serde(skip)]
     pub(crate) logs: Vec<LogGroupStatus>,
+}
+
+fn serialize_state<S: Serializer>(state: &NodeState, serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.collect_str(state)
 }
 
 impl NodeStatus {
@@ -94,11 +99,8 @@ impl NodeStatus {
             let storage = router.call_node(&endpoint, &GetStorageStatus, deadline).await?;
             self.awaited_nodes.extend(&storage.awaited_nodes);
             self.storage = Some(storage);
-            if router.get_map().has_format_version(2) {
-                self.shard_bytes = router.call_node(&endpoint, &GetShardBytes, deadline).await?;
-            }
+            self.shard_bytes = router.call_node(&endpoint, &GetShardBytes, deadline).await?;
         }
-        // A node of format version 1 does not serve this method.
         let disks = router.call_node(&endpoint, &ListDisks, deadline).await.unwrap_or_default();
         self.disks.clone_from(&disks);
         self.failed_disks =
@@ -108,7 +110,6 @@ impl NodeStatus {
             self.awaited_nodes
                 .extend(self.replicas.iter().flat_map(|replica| &replica.awaited_nodes));
             self.logs = router.call_node(&endpoint, &GetLogStatus, deadline).await?;
-            // A node of format version 1 or 2 does not serve this method.
             self.log_disk_fault =
                 router.call_node(&endpoint, &GetLogDiskFault, deadline).await.unwrap_or_default();
             let methods = router.call_node(&endpoint, &GetRequestStatistics, deadline).await?;

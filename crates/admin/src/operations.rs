@@ -9,7 +9,7 @@ use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesOrdered;
 use piecelog_client::{Client, Error, ErrorKind, Result, classify_failed_change};
-use piecelog_proto::cluster::{ClusterMap, ClusterSettings, Endpoint, NodeState};
+use piecelog_proto::cluster::{ClusterMap, ClusterSettings, Endpoint};
 use piecelog_proto::log::GetAppliedIndex;
 use piecelog_proto::membership::{
     AdminChange, AdminRevision, ApplyAdminChange, ChangeNode, CreateToken, ListConnectedTokens,
@@ -51,11 +51,10 @@ fn find_identities(map: &ClusterMap, node: &str) -> Result<Vec<NodeId>> {
     if matches.is_empty() {
         return Err(format_error!(NotFound, "no node has the name, address or ID {node:?}"));
     }
-    matches.sort_by_key(|(_, member)| member.state == NodeState::Lost);
+    matches.sort_by_key(|(_, member)| member.state.is_lost());
     let (_, first) = matches[0];
-    if let Some((_, other)) = matches
-        .iter()
-        .find(|(_, member)| member.state != NodeState::Lost && member.name != first.name)
+    if let Some((_, other)) =
+        matches.iter().find(|(_, member)| !member.state.is_lost() && member.name != first.name)
     {
         let names = [&first.name, &other.name];
         return Err(format_error!(InvalidArgument, "{node:?} matches both nodes {names:?}"));
@@ -110,7 +109,7 @@ pub async fn recover_groups(client: &Client, lost_nodes: &[String]) -> Result<Ve
         request.lost_nodes.extend(&identities[usize::from(has_substitute)..]);
     }
     let survivors = map.nodes.iter().filter(|(id, node)| {
-        node.roles.log && node.state != NodeState::Lost && !request.lost_nodes.contains(id)
+        node.roles.log && !node.state.is_lost() && !request.lost_nodes.contains(id)
     });
     let mut groups = Vec::new();
     for endpoint in survivors.filter_map(|(&id, _)| map.get_endpoint(id)) {

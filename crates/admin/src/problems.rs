@@ -44,7 +44,7 @@ fn describe_pending_conversion(
 
 fn add_node_problems(problems: &mut Vec<String>, node: &NodeStatus, nodes: &[NodeStatus]) {
     let name = &node.name;
-    if node.state == NodeState::Lost {
+    if node.state.is_lost() {
         problems.push(format!("The data of {name} (ID {}) is lost and not yet replaced.", node.id));
     } else if let Some(error) = &node.error {
         problems.push(format!("{name} is down: {error}."));
@@ -63,7 +63,7 @@ fn add_node_problems(problems: &mut Vec<String>, node: &NodeStatus, nodes: &[Nod
         LogDiskFault::Full => {
             format!("The log disk of {name} is full, so it takes no further Raft group.")
         }
-        LogDiskFault::Hung { .. } => format!("The log disk of {name} hangs."),
+        LogDiskFault::Hung => format!("The log disk of {name} hangs."),
     }));
     let Some(storage) = &node.storage else { return };
     if !storage.has_rejoined {
@@ -87,7 +87,7 @@ fn add_node_problems(problems: &mut Vec<String>, node: &NodeStatus, nodes: &[Nod
     if storage.corrupt_piece_count > 0 {
         let piece_count = storage.corrupt_piece_count;
         problems.push(format!("{name} has {piece_count} corrupt pieces that await repair."));
-        if node.state == NodeState::Draining {
+        if node.state.is_draining() {
             problems.push(format!(
                 "The drain of {name} waits for each corrupt piece that no other node can supply. If \
                  this persists, remove the files that `piecelog fsck` reports as unreadable."
@@ -109,7 +109,7 @@ fn add_node_problems(problems: &mut Vec<String>, node: &NodeStatus, nodes: &[Nod
 /// The cluster map is outdated while the root group has no leader.
 fn describe_missing_heartbeats(node: &NodeStatus, groups: &[RaftGroupStatus]) -> Option<String> {
     let leader = groups.iter().find(|group| group.id == GroupId::ROOT)?.leader.as_ref()?;
-    (node.is_up && !node.is_up_in_map && node.state != NodeState::Lost).then(|| {
+    (node.is_up && !node.is_up_in_map && !node.state.is_lost()).then(|| {
         format!(
             "{} answers, but the root leader {leader} receives no heartbeats from it. If this \
              persists, check the network between them.",
@@ -187,12 +187,20 @@ fn add_raft_problems(problems: &mut Vec<String>, groups: &[RaftGroupStatus]) {
         let ids = logs.iter().map(ToString::to_string).collect::<Vec<_>>().join(", ");
         problems.push(format!("Log groups without a leader refuse writes to their files: {ids}."));
     }
-    let incomplete = groups.iter().filter(|group| (1..REPLICA_COUNT).contains(&group.voter_count));
-    let ids = incomplete.map(|group| group.id.to_string()).collect::<Vec<_>>().join(", ");
-    if !ids.is_empty() {
-        problems.push(format!(
-            "Raft groups with fewer than {REPLICA_COUNT} voters tolerate no failure of a voter: {ids}."
-        ));
+    for (voter_counts, problem) in [
+        (
+            1..2,
+            "with one voter refuse writes until a second node with the log role has copied them"
+                .into(),
+        ),
+        (
+            2..REPLICA_COUNT,
+            format!("with fewer than {REPLICA_COUNT} voters tolerate no failure of a voter"),
+        ),
+    ] {
+        let incomplete = groups.iter().filter(|group| voter_counts.contains(&group.voter_count));
+        let ids = incomplete.map(|group| group.id.to_string()).collect::<Vec<_>>().join(", ");
+        problems.extend((!ids.is_empty()).then(|| format!("Raft groups {problem}: {ids}.")));
     }
 }
 

@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use piecelog_client::Client;
-use piecelog_proto::cluster::NodeState;
 use piecelog_proto::consensus::VerifyRaftFiles;
 use serde::Serialize;
 use tokio::time::Instant;
@@ -24,7 +23,7 @@ pub struct RaftFileReport {
 pub async fn verify_raft_files(client: &Client) -> RaftFileReport {
     let (router, timeout) = (client.router(), client.options().timeout);
     let map = router.get_map();
-    let nodes = map.nodes.iter().filter(|(_, info)| info.state != NodeState::Lost);
+    let nodes = map.nodes.iter().filter(|(_, info)| !info.state.is_lost());
     let mut calls = Vec::new();
     for (&node, info) in nodes {
         let (name, endpoint) = (info.name.clone(), map.get_endpoint(node).filter(|_| info.is_up));

@@ -13,6 +13,7 @@ pub fn create_node_info(number: u64, domain_count: u64) -> NodeInfo {
         failure_domain: (number % domain_count).to_string(),
         is_up: true,
         state: NodeState::Active,
+        health: Default::default(),
     }
 }
 

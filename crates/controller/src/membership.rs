@@ -7,14 +7,18 @@ mod recovery;
 #[cfg(test)]
 mod tests;
 
+use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
-use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use piecelog_proto::cluster::{ClusterMap, ClusterSettings, NodeInfo, NodeState};
-use piecelog_proto::control::{FinishVoterChange, GroupAssignment, Standing, VoterChange};
+use piecelog_proto::cluster::{
+    ClusterMap, ClusterSettings, DrainCause, NodeHealth, NodeInfo, NodeState,
+};
+use piecelog_proto::control::{FinishVoterChange, GroupAssignment, VoterChange};
 use piecelog_proto::membership::{ChangeNode, NodeChange, UpgradeFormat};
-use piecelog_proto::{GroupId, NodeId, Result, RpcError, format_error, require};
+use piecelog_proto::{
+    GroupId, MIN_FORMAT_VERSION, NodeId, Result, RpcError, format_error, require,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::validation::{validate_role_counts, validate_settings};
@@ -28,8 +32,9 @@ pub enum MembershipCommand {
         name_owner: Option<NodeId>,
     },
     SetLiveness(Vec<(NodeId, bool)>),
+    SetHealth(Vec<(NodeId, NodeHealth)>),
     ChangeNode(ChangeNode),
-    /// Drops the lost and removed nodes that belong to no group.
+    /// Like `DropNodes` for all nodes. Only logs of formats 1 and 2 have it.
     DropDepartedNodes,
     SetSettings(ClusterSettings),
     /// Supersedes any pending change of `group`.
@@ -43,7 +48,7 @@ pub enum MembershipCommand {
         node: NodeId,
     },
     UpgradeFormat(UpgradeFormat),
-    /// Like `DropDepartedNodes`, but only for these nodes. Needs feature level 3.
+    /// Drops those of the nodes that [`Membership::list_droppable_nodes`] returns.
     DropNodes(Vec<NodeId>),
 }
 
@@ -51,11 +56,8 @@ pub enum MembershipCommand {
 pub struct Membership {
     pub map: Arc<ClusterMap>,
     pub voter_changes: BTreeMap<GroupId, VoterChange>,
-    /// The nodes in the map that an operator has asked to remove.
-    pending_removals: BTreeSet<NodeId>,
-    /// The identities that have left the map, and must never join again. A member has its entry
-    /// in advance while it drains because its disks have failed.
-    departed_nodes: BTreeMap<NodeId, Standing>,
+    /// The final states of the identities that have left the map, and must never join again.
+    departed_nodes: BTreeMap<NodeId, NodeState>,
 }
 
 impl Membership {
@@ -64,39 +66,24 @@ impl Membership {
     }
 
     /// Returns `None` for an identity that has never joined.
-    pub fn get_standing(&self, node: NodeId) -> Option<Standing> {
-        match self.map.nodes.get(&node) {
-            Some(info) if info.state != NodeState::Lost => Some(Standing::Member),
-            Some(_) => Some(self.get_final_standing(node)),
-            None => self.departed_nodes.get(&node).copied(),
-        }
-    }
-
-    fn get_final_standing(&self, node: NodeId) -> Standing {
-        if self.pending_removals.contains(&node) { Standing::Removed } else { Standing::Lost }
-    }
-
-    /// Returns whether `node` drains, and not merely because its disks have failed.
-    pub fn is_drained_by_operator(&self, node: NodeId) -> bool {
-        self.map.nodes.get(&node).is_some_and(|info| info.state == NodeState::Draining)
-            && !self.departed_nodes.contains_key(&node)
+    pub fn get_node_state(&self, node: NodeId) -> Option<NodeState> {
+        let state = self.map.nodes.get(&node).map(|info| info.state);
+        state.or_else(|| self.departed_nodes.get(&node).copied())
     }
 
     /// Returns whether [`MembershipCommand::RegisterNode`] would change the map.
     pub fn needs_registration(&self, node: NodeId, info: &NodeInfo) -> bool {
-        match self.get_standing(node) {
-            None => true,
-            Some(Standing::Member) => {
+        self.get_node_state(node).is_none_or(|state| {
+            !state.is_lost() && {
                 let known = &self.map.nodes[&node];
                 known.address != info.address || known.failure_domain != info.failure_domain
             }
-            Some(Standing::Lost | Standing::Removed) => false,
-        }
+        })
     }
 
     pub fn find_name_owner(&self, name: &str) -> Option<NodeId> {
         let mut nodes = self.map.nodes.iter();
-        let owner = nodes.find(|(_, info)| info.name == name && info.state != NodeState::Lost);
+        let owner = nodes.find(|(_, info)| info.name == name && !info.state.is_lost());
         owner.map(|(&node, _)| node)
     }
 
@@ -110,7 +97,7 @@ impl Membership {
 
     pub fn list_droppable_nodes(&self) -> Vec<NodeId> {
         let nodes = self.map.nodes.iter().filter(|&(node, info)| {
-            (info.state == NodeState::Lost || self.pending_removals.contains(node))
+            (info.state.is_lost() || info.state.get_final_state() == NodeState::Removed)
                 && self.map.count_groups(*node) == 0
         });
         nodes.map(|(&node, _)| node).collect()
@@ -133,6 +120,11 @@ impl Membership {
                 self.register_node(node, info, name_owner)?;
             }
             MembershipCommand::SetLiveness(changes) => self.set_liveness(changes),
+            MembershipCommand::SetHealth(changes) => self.update_map(|map| {
+                for (node, health) in changes {
+                    map.nodes.entry(node).and_modify(|info| info.health = health);
+                }
+            }),
             MembershipCommand::ChangeNode(request) => self.change_node(request)?,
             MembershipCommand::DropDepartedNodes => self.drop_departed_nodes(),
             MembershipCommand::DropNodes(nodes) => self.drop_nodes(|id| nodes.contains(id)),
@@ -197,16 +189,14 @@ impl Membership {
         // unless only the failure of the replaced disks caused that.
         let former = predecessor
             .filter(|former| {
-                self.map.has_format_version(3) && !self.departed_nodes.contains_key(former)
+                self.map.has_format_version(3)
+                    && !self.map.nodes[former].state.is_draining_failed_disks()
             })
             .unwrap_or(node);
         let state = self.map.nodes.get(&former).map_or(NodeState::Active, |known| known.state);
-        if self.pending_removals.contains(&former) {
-            self.pending_removals.insert(node);
-        }
         self.update_map(|map| {
             if let Some(predecessor) = predecessor {
-                set_state(map, predecessor, NodeState::Lost);
+                set_state(map, predecessor, map.nodes[&predecessor].state.get_final_state());
             }
             map.nodes.insert(node, NodeInfo { state, ..info });
         });
@@ -217,46 +207,51 @@ impl Membership {
         self.update_map(|map| {
             for (node, is_up) in changes {
                 if let Some(info) = map.nodes.get_mut(&node) {
-                    info.is_up = is_up && info.state != NodeState::Lost;
+                    set_liveness(info, is_up);
                 }
             }
         });
     }
 
     fn change_node(&mut self, ChangeNode { node, change }: ChangeNode) -> Result<()> {
-        let standing = self.get_standing(node);
-        let standing = standing.ok_or_else(|| format_error!(NotFound, "node {node} is unknown"))?;
-        if standing != Standing::Member {
+        let old = self.get_node_state(node);
+        let old = old.ok_or_else(|| format_error!(NotFound, "node {node} is unknown"))?;
+        if old.is_lost() {
             require!(change != NodeChange::Activate, "node {node} is lost or removed");
             return Ok(());
         }
-        let state = match change {
-            NodeChange::ActivateRecoveredDisks if !self.departed_nodes.contains_key(&node) => {
+        let is_replay = !self.map.has_format_version(MIN_FORMAT_VERSION);
+        let drain = |cause, then_remove| NodeState::Draining { cause, then_remove };
+        let new = match (change, old) {
+            (NodeChange::Activate, _) => NodeState::Active,
+            (NodeChange::DeclareLost, _) => old.get_final_state(),
+            (NodeChange::Remove, _) => drain(DrainCause::Operator, true),
+            // A drain is part of a removal. Before format version 4, it canceled the removal.
+            (NodeChange::Drain, NodeState::Draining { cause: DrainCause::Operator, .. })
+                if !is_replay =>
+            {
                 return Ok(());
             }
-            NodeChange::Activate | NodeChange::ActivateRecoveredDisks => NodeState::Active,
-            NodeChange::DrainFailedDisks if self.map.nodes[&node].state != NodeState::Active => {
-                return Ok(());
+            (NodeChange::Drain, _) => NodeState::DRAINING,
+            (NodeChange::DrainFailedDisks, NodeState::Active) => {
+                drain(DrainCause::FailedDisks, false)
             }
-            NodeChange::Drain | NodeChange::Remove | NodeChange::DrainFailedDisks => {
-                let others = self.map.nodes.iter().filter(|&(&other, _)| other != node);
-                let active = others.filter(|(_, info)| info.state == NodeState::Active);
-                validate_role_counts(active.map(|(_, info)| info.roles))?;
-                NodeState::Draining
+            (NodeChange::ActivateRecoveredDisks, _) if old.is_draining_failed_disks() => {
+                NodeState::Active
             }
-            NodeChange::DeclareLost => NodeState::Lost,
+            (NodeChange::DrainFailedDisks | NodeChange::ActivateRecoveredDisks, _) => return Ok(()),
         };
-        if change == NodeChange::DrainFailedDisks {
-            self.departed_nodes.insert(node, Standing::Lost);
+        if new.is_draining() {
+            let others = self.map.nodes.iter().filter(|&(&other, _)| other != node);
+            let active = others.filter(|(_, info)| info.state == NodeState::Active);
+            validate_role_counts(active.map(|(_, info)| info.roles))?;
+        }
+        if is_replay && old.is_draining() && new.is_draining() {
+            // Later commands name map versions, and the old map did not show this change.
+            set_state(Arc::make_mut(&mut self.map), node, new);
         } else {
-            self.departed_nodes.remove(&node);
+            self.update_map(|map| set_state(map, node, new));
         }
-        if change == NodeChange::Remove {
-            self.pending_removals.insert(node);
-        } else if change != NodeChange::DeclareLost {
-            self.pending_removals.remove(&node);
-        }
-        self.update_map(|map| set_state(map, node, state));
         Ok(())
     }
 
@@ -266,8 +261,7 @@ impl Membership {
 
     fn drop_nodes(&mut self, is_selected: impl Fn(&NodeId) -> bool) {
         for node in self.list_droppable_nodes().into_iter().filter(is_selected) {
-            self.departed_nodes.insert(node, self.get_final_standing(node));
-            self.pending_removals.remove(&node);
+            self.departed_nodes.insert(node, self.map.nodes[&node].state.get_final_state());
             self.update_map(|map| map.nodes.remove(&node));
         }
     }
@@ -296,7 +290,14 @@ impl Membership {
 fn set_state(map: &mut ClusterMap, node: NodeId, state: NodeState) {
     let info = map.nodes.get_mut(&node).expect("the caller found the node in the map");
     info.state = state;
-    info.is_up &= state != NodeState::Lost;
+    set_liveness(info, info.is_up);
+}
+
+fn set_liveness(info: &mut NodeInfo, is_up: bool) {
+    info.is_up = is_up && !info.state.is_lost();
+    if !info.is_up {
+        info.health = NodeHealth::default();
+    }
 }
 
 fn get_hosts(map: &mut ClusterMap, group: GroupId) -> &mut Vec<NodeId> {

@@ -130,7 +130,7 @@ fn can_place_scheme(map: &ClusterMap, domains: &Domains, scheme: RedundancySchem
 pub fn would_convert_groups(map: &ClusterMap, drained_nodes: &BTreeSet<NodeId>) -> bool {
     let mut map = map.clone();
     for node in drained_nodes {
-        map.nodes.entry(*node).and_modify(|info| info.state = NodeState::Draining);
+        map.nodes.entry(*node).and_modify(|info| info.state = NodeState::DRAINING);
     }
     map.storage_groups.values().any(|group| group.scheme.is_coded())
         && !can_place_scheme(&map, &Domains::new(&map), RedundancyScheme::CODED)

@@ -9,7 +9,7 @@ pub(crate) mod tests;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use piecelog_proto::cluster::{ClusterMap, NodeState, QUORUM_COUNT, REPLICA_COUNT};
+use piecelog_proto::cluster::{ClusterMap, NodeState, REPLICA_COUNT};
 use piecelog_proto::disks::LogDiskFault;
 use piecelog_proto::{GroupId, NodeId};
 
@@ -37,31 +37,23 @@ pub fn place_initial_groups(
 }
 
 /// Returns the next step toward the best placement. `expired_nodes` have been down for longer than
-/// the replacement timeout. A node with one of `disk_faults` gets no further group.
+/// the replacement timeout, or their log disk has hung for as long. A node with a fault of its log
+/// disk gets no further group.
 pub fn plan_raft_commands(
     membership: &Membership,
     expired_nodes: &BTreeSet<NodeId>,
-    disk_faults: &BTreeMap<NodeId, LogDiskFault>,
 ) -> Vec<MembershipCommand> {
     let map = &*membership.map;
     let mut groups = map.raft_groups.clone();
     let changes = membership.voter_changes.iter();
     groups.extend(changes.map(|(&group, change)| (group, change.voters.clone())));
     let mut placement = Placement::new(map, groups);
-    placement.faulty_nodes.extend(disk_faults.keys());
     let commands = placement.replace_voters(|group, node| {
-        let has_unusable_disk = match disk_faults.get(&node) {
-            // A full node keeps its groups, but refuses those that a pending change adds.
-            Some(LogDiskFault::Full) => {
-                map.raft_groups[&group].iter().skip(REPLICA_COUNT).any(|&host| host == node)
-            }
-            Some(LogDiskFault::Hung { duration }) => *duration > map.settings.replacement_timeout,
-            None => false,
-        };
-        let is_unusable = has_unusable_disk
-            || expired_nodes.contains(&node)
-            || map.nodes[&node].state != NodeState::Active;
-        is_unusable && !must_defer_replacement(map, group)
+        let info = &map.nodes[&node];
+        // A full node keeps its groups, but refuses those that a pending change adds.
+        let refuses_group = info.health.log_disk_fault == Some(LogDiskFault::Full)
+            && map.raft_groups[&group].iter().skip(REPLICA_COUNT).any(|&host| host == node);
+        refuses_group || expired_nodes.contains(&node) || info.state != NodeState::Active
     });
     // A move for balance costs a snapshot transfer, so only one runs at a time.
     if commands.is_empty() && membership.voter_changes.is_empty() {
@@ -70,19 +62,6 @@ pub fn plan_raft_commands(
             .map_or_else(|| placement.plan_leader_moves(), |step| vec![step]);
     }
     commands
-}
-
-/// Below format version 3, empty hosts would draw new files to a log group without a majority, which
-/// cannot change its voters anyway. If all absent voters are lost, it may have been recovered.
-fn must_defer_replacement(map: &ClusterMap, group: GroupId) -> bool {
-    let hosts = &map.raft_groups[&group];
-    let (up_hosts, down_hosts): (Vec<_>, Vec<NodeId>) =
-        hosts.iter().partition(|&&host| map.is_node_up(host));
-    !map.has_format_version(3)
-        && group != GroupId::ROOT
-        && hosts.len() == REPLICA_COUNT
-        && up_hosts.len() < QUORUM_COUNT
-        && down_hosts.iter().any(|host| map.nodes[host].state != NodeState::Lost)
 }
 
 #[derive(Clone, Copy, Default)]
@@ -97,17 +76,11 @@ struct Placement<'a> {
     /// The voters of each group once its pending change is complete, preferred leader first.
     groups: BTreeMap<GroupId, Vec<NodeId>>,
     loads: BTreeMap<NodeId, Load>,
-    faulty_nodes: BTreeSet<NodeId>,
 }
 
 impl<'a> Placement<'a> {
     fn new(map: &'a ClusterMap, groups: BTreeMap<GroupId, Vec<NodeId>>) -> Self {
-        let mut placement = Self {
-            map,
-            groups: BTreeMap::new(),
-            loads: BTreeMap::new(),
-            faulty_nodes: BTreeSet::new(),
-        };
+        let mut placement = Self { map, groups: BTreeMap::new(), loads: BTreeMap::new() };
         groups.into_iter().for_each(|(group, voters)| placement.add_group(group, voters));
         placement
     }
@@ -136,7 +109,7 @@ impl<'a> Placement<'a> {
     fn list_candidates(&self, excluded: &[NodeId]) -> impl Iterator<Item = NodeId> {
         let nodes = self.map.nodes.iter().filter(move |(node, info)| {
             let is_usable = info.roles.log && info.is_up && info.state == NodeState::Active;
-            is_usable && !excluded.contains(node) && !self.faulty_nodes.contains(node)
+            is_usable && !excluded.contains(node) && info.health.log_disk_fault.is_none()
         });
         nodes.map(|(&node, _)| node)
     }

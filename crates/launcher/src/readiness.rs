@@ -5,7 +5,6 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use piecelog_admin::{ClusterStatus, Health, collect_cluster_status};
 use piecelog_client::{Client, ClientOptions, ClusterAccess, Environment};
-use piecelog_proto::cluster::NodeState;
 use tokio::time::Instant;
 
 use crate::LocalNode;
@@ -51,6 +50,6 @@ fn check_writable(status: &ClusterStatus, nodes: &[&LocalNode]) -> Result<()> {
 }
 
 fn is_regaining_redundancy(status: &ClusterStatus) -> bool {
-    let are_all_up = status.nodes.iter().all(|node| node.is_up || node.state == NodeState::Lost);
+    let are_all_up = status.nodes.iter().all(|node| node.is_up || node.state.is_lost());
     are_all_up && !status.is_fully_redundant()
 }

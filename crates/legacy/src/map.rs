@@ -13,7 +13,7 @@ use crate::layout::{Layout, deserialize_layout};
 const MARKER: (u64, u64) = (u64::MAX, u64::MAX);
 
 #[derive(Serialize)]
-pub struct ClusterMap(MapFields);
+pub struct ClusterMap(pub MapFields);
 
 #[derive(Serialize)]
 pub struct ClusterSettings(SettingsFields);
@@ -24,7 +24,7 @@ pub struct MapFields {
     formation_id: u64,
     format_version: u32,
     settings: ClusterSettings,
-    nodes: BTreeMap<NodeId, NodeInfo>,
+    pub nodes: BTreeMap<NodeId, NodeInfo>,
     raft_groups: BTreeMap<GroupId, Vec<NodeId>>,
     storage_groups: BTreeMap<StorageGroupId, StorageGroup>,
     split_groups: BTreeMap<StorageGroupId, [StorageGroupId; 2]>,
@@ -55,7 +55,7 @@ pub struct NodeInfo {
     roles: NodeRoles,
     failure_domain: String,
     is_up: bool,
-    state: NodeState,
+    pub state: NodeState,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -64,12 +64,39 @@ pub struct NodeRoles {
     log: bool,
 }
 
-#[derive(Serialize, Deserialize)]
-#[serde(rename_all = "lowercase")]
-pub enum NodeState {
+#[derive(Deserialize)]
+enum StoredNodeState {
     Active,
     Draining,
     Lost,
+}
+
+/// The root group's `Membership` has the details that a stored map lacks.
+#[derive(Serialize, Deserialize)]
+#[serde(rename_all = "lowercase", from = "StoredNodeState")]
+pub enum NodeState {
+    Active,
+    Draining { cause: DrainCause, then_remove: bool },
+    Lost,
+    Removed,
+}
+
+#[derive(Serialize)]
+pub enum DrainCause {
+    Operator,
+    FailedDisks,
+}
+
+impl From<StoredNodeState> for NodeState {
+    fn from(state: StoredNodeState) -> Self {
+        match state {
+            StoredNodeState::Active => Self::Active,
+            StoredNodeState::Draining => {
+                Self::Draining { cause: DrainCause::Operator, then_remove: false }
+            }
+            StoredNodeState::Lost => Self::Lost,
+        }
+    }
 }
 
 #[derive(Serialize, Deserialize)]

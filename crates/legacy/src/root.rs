@@ -62,12 +62,43 @@ pub enum MembershipCommand {
     DropNodes(Vec<NodeId>),
 }
 
-#[derive(Serialize, Deserialize)]
-pub struct Membership {
+#[derive(Deserialize)]
+struct StoredMembership {
     map: ClusterMap,
     voter_changes: BTreeMap<GroupId, VoterChange>,
     pending_removals: Vec<NodeId>,
+    /// A node that is also in the map drains because its disks have failed.
     departed_nodes: BTreeMap<NodeId, Standing>,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(from = "StoredMembership")]
+pub struct Membership {
+    map: ClusterMap,
+    voter_changes: BTreeMap<GroupId, VoterChange>,
+    departed_nodes: BTreeMap<NodeId, Standing>,
+}
+
+impl From<StoredMembership> for Membership {
+    fn from(stored: StoredMembership) -> Self {
+        let StoredMembership { mut map, voter_changes, pending_removals, mut departed_nodes } =
+            stored;
+        for (node, info) in &mut map.0.nodes {
+            let then_remove = pending_removals.contains(node);
+            let cause = match departed_nodes.remove(node) {
+                Some(_) => DrainCause::FailedDisks,
+                None => DrainCause::Operator,
+            };
+            match info.state {
+                NodeState::Draining { .. } => {
+                    info.state = NodeState::Draining { cause, then_remove };
+                }
+                NodeState::Lost if then_remove => info.state = NodeState::Removed,
+                _ => {}
+            }
+        }
+        Self { map, voter_changes, departed_nodes }
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -83,6 +114,7 @@ pub struct FinishVoterChange {
 }
 
 #[derive(Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
 pub enum Standing {
     Member,
     Lost,

@@ -1,5 +1,6 @@
 //! The versioned cluster map: nodes, groups and cluster-wide settings.
 
+mod node_state;
 mod splits;
 mod storage_group;
 mod update;
@@ -11,6 +12,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+pub use self::node_state::{DrainCause, NodeHealth, NodeState};
 pub use self::storage_group::{RedundancyScheme, SpacePressure, StorageGroup, StorageMembership};
 pub use self::update::{MapJournal, MapUpdate};
 use crate::{FORMAT_VERSION, GroupId, NodeId, StorageGroupId};
@@ -106,16 +108,9 @@ pub struct NodeInfo {
     /// Whether the root group has heard from the node recently. It is only a routing hint.
     pub is_up: bool,
     pub state: NodeState,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "lowercase")]
-pub enum NodeState {
-    Active,
-    /// The node is being replaced in all of its groups, and still serves them.
-    Draining,
-    /// The identity will never return: its disk was wiped, or an operator declared it lost.
-    Lost,
+    /// What the node has last reported. It is the default while the node is down.
+    #[serde(default)]
+    pub health: NodeHealth,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -185,7 +180,7 @@ impl ClusterMap {
 
     /// Returns whether `node` will never answer again.
     pub fn is_node_lost(&self, node: NodeId) -> bool {
-        self.nodes.get(&node).is_none_or(|info| info.state == NodeState::Lost)
+        self.nodes.get(&node).is_none_or(|info| info.state.is_lost())
     }
 
     /// Returns the number of Raft groups and storage groups for which `node` may hold data.
@@ -197,7 +192,7 @@ impl ClusterMap {
 
     /// Returns the nodes that are not lost.
     pub fn list_member_nodes(&self) -> impl Iterator<Item = NodeId> + '_ {
-        self.nodes.iter().filter(|(_, info)| info.state != NodeState::Lost).map(|(&node, _)| node)
+        self.nodes.iter().filter(|(_, info)| !info.state.is_lost()).map(|(&node, _)| node)
     }
 
     /// Returns whether all voters of `group` are lost. The further hosts of a pending change do not

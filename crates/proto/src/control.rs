@@ -1,20 +1,19 @@
 //! The membership requests that only nodes exchange.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use crate::cluster::{ClusterMap, Endpoint, MapUpdate, NodeInfo};
+use crate::cluster::{ClusterMap, Endpoint, MapUpdate, NodeInfo, NodeState};
 use crate::log::RenewLease;
 use crate::namespace::{Entry, LookupPath};
 use crate::{GroupId, NodeId, define_methods};
 use serde::{Deserialize, Serialize};
 
-use crate::disks::LogDiskFault;
 use crate::usage::NodeUsage;
 
 define_methods! {
     150, Node: GetFormationState => FormationState;
-    151, Node: Heartbeat => Standing;
+    151, Node: Heartbeat => NodeState;
     152, Node: WaitForMapUpdate => Option<MapUpdate>;
     153, Node: GetGroupAssignment => GroupAssignment;
     154, Node: WaitForReplicas => ();
@@ -23,8 +22,6 @@ define_methods! {
     157, Node: GetFeatureLevel => u32;
     164, Node: ExchangeAddresses => Vec<Endpoint>;
     165, Node: ReportUsage => ();
-    168, Node: ReportDiskFault => ();
-    179, Node: ListDiskFaults => DiskFaults;
     186, Node: ForwardedLookup => Entry;
     187, Node: ForwardedRenewal => ();
 }
@@ -39,18 +36,7 @@ pub struct Forwarded<R> {
 pub type ForwardedLookup = Forwarded<LookupPath>;
 pub type ForwardedRenewal = Forwarded<RenewLease>;
 
-/// A node with a `fault` notifies each host of the root group once a second.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct ReportDiskFault {
-    pub node: NodeId,
-    pub fault: DiskFault,
-}
-
-/// Returns the faults that were reported to the recipient within the last seconds.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct ListDiskFaults;
-
-/// Each storage node sends it to the root leader about once a second, from format version 2.
+/// Each storage node sends it to the root leader about once a second.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReportUsage {
     pub node: NodeId,
@@ -105,16 +91,9 @@ pub struct ExchangeAddresses {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Heartbeat {
     pub node: NodeId,
-    /// The node's configuration. `is_up` is false if it is shutting down, and `state` is ignored.
+    /// The node's configuration and health. `is_up` is false if it is shutting down, and `state`
+    /// is ignored.
     pub info: NodeInfo,
-}
-
-/// The relation of an identity to the cluster. Any value but `Member` is permanent.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Standing {
-    Member,
-    Lost,
-    Removed,
 }
 
 /// Returns an update as soon as the recipient has one, or `None` after a heartbeat interval.
@@ -162,12 +141,3 @@ pub struct FinishVoterChange {
 /// Asks for the highest feature level of log groups that the recipient supports.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct GetFeatureLevel;
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct DiskFault {
-    /// Every disk of the piece store has failed or hangs.
-    pub has_failed_storage: bool,
-    pub log: Option<LogDiskFault>,
-}
-
-pub type DiskFaults = BTreeMap<NodeId, DiskFault>;

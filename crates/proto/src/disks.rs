@@ -21,12 +21,15 @@ pub struct GetLogDiskFault;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum LogDiskFault {
     Full,
-    Hung { duration: Duration },
+    Hung,
 }
 
 impl LogDiskFault {
+    /// A write that takes this long counts as hung.
+    pub const MIN_HANG_DURATION: Duration = Duration::from_secs(10);
+
     pub fn is_hung(self) -> bool {
-        matches!(self, Self::Hung { .. })
+        self == Self::Hung
     }
 }
 

@@ -48,9 +48,9 @@ pub enum NodeChange {
     Remove,
     /// States that a node that is down will never return with its data.
     DeclareLost,
-    /// Like `Drain`, but the node is active again once it has new disks. Needs format version 3.
+    /// Like `Drain`, but the node is active again once it has new disks.
     DrainFailedDisks,
-    /// Cancels `DrainFailedDisks`, but not an operator's drain. It needs format version 3.
+    /// Cancels `DrainFailedDisks`, but not an operator's drain.
     ActivateRecoveredDisks,
 }
 

@@ -7,7 +7,6 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::join_all;
 use parking_lot::{Mutex, RwLock};
-use piecelog_proto::cluster::NodeState;
 use piecelog_proto::consensus::{CompareReplicas, ReplicaStatus};
 use piecelog_proto::{GroupId, NodeId, RpcError};
 use piecelog_rpc::ClusterRouter;
@@ -83,7 +82,7 @@ impl HostContext {
     /// Returns whether the root group or an operator has declared that `node` never answers again.
     pub fn is_lost(&self, node: NodeId) -> bool {
         let map = self.cluster_router.get_map();
-        map.nodes.get(&node).is_some_and(|info| info.state == NodeState::Lost)
+        map.nodes.get(&node).is_some_and(|info| info.state.is_lost())
             || self
                 .lost_nodes
                 .lock()

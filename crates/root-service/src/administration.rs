@@ -4,10 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use piecelog_controller::membership::MembershipCommand;
-use piecelog_proto::cluster::Endpoint;
+use piecelog_proto::cluster::{Endpoint, NodeState};
 use piecelog_proto::control::{
-    AnnounceMember, FinishVoterChange, GetGroupAssignment, GroupAssignment, Heartbeat,
-    ListDiskFaults, ReportDiskFault, ReportUsage, Standing,
+    AnnounceMember, FinishVoterChange, GetGroupAssignment, GroupAssignment, Heartbeat, ReportUsage,
 };
 use piecelog_proto::file_listing::ListFiles;
 use piecelog_proto::membership::{
@@ -30,13 +29,6 @@ impl RootService {
             let record_usage =
                 |_| usage.replace_report(service.usage.lock().entry(node).or_default());
             responder.respond(service.get_leading_replica().map(record_usage));
-        });
-        router.add_handler(self, |service, report: ReportDiskFault, _, responder| {
-            service.disk_faults.record_report(report);
-            responder.respond(Ok(()));
-        });
-        router.add_handler(self, |service, ListDiskFaults, _, responder| {
-            responder.respond(Ok(service.disk_faults.list_faults()));
         });
         router.add_async_handler(self, |service, request: ListFiles| async move {
             let tree = service.query_latest(|state| state.namespace.tree.clone()).await?;
@@ -75,16 +67,17 @@ impl RootService {
     async fn receive_heartbeat(
         self: Arc<Self>,
         heartbeat: Heartbeat,
-    ) -> Result<Standing, RpcError> {
-        let node = heartbeat.node;
+    ) -> Result<NodeState, RpcError> {
+        let (node, health) = (heartbeat.node, heartbeat.info.health);
         let idle_time =
             if heartbeat.info.is_up { Duration::ZERO } else { self.options.down_timeout };
         let replica = self.get_leading_replica()?;
         if replica.read_state().membership.needs_registration(node, &heartbeat.info) {
             self.register_node(heartbeat).await?;
         }
+        self.reported_health.lock().insert(node, health);
         self.node_timers.set_idle_time(node, idle_time);
-        replica.read_state().membership.get_standing(node).ok_or(RpcError::StaleMap)
+        replica.read_state().membership.get_node_state(node).ok_or(RpcError::StaleMap)
     }
 
     /// Checks that the node answers at its address after reading the owner of its name. A delayed
@@ -126,12 +119,6 @@ impl RootService {
         }
         *change_count += 1;
         let command = match change {
-            // The command would cancel a removal, which includes the drain.
-            AdminChange::Node(ChangeNode { node, change: NodeChange::Drain })
-                if replica.read_state().membership.is_drained_by_operator(node) =>
-            {
-                return Ok(Ok(()));
-            }
             AdminChange::Node(request) => {
                 RootCommand::Membership(MembershipCommand::ChangeNode(request))
             }

@@ -9,7 +9,7 @@ use piecelog_controller::membership::MembershipCommand;
 use piecelog_controller::storage_placement::{SlotDeficits, plan_storage_commands};
 use piecelog_controller::voter_placement::plan_raft_commands;
 use piecelog_namespace::NamespaceCommand;
-use piecelog_proto::cluster::{ClusterMap, Endpoint, NodeState};
+use piecelog_proto::cluster::{ClusterMap, Endpoint};
 use piecelog_proto::control::AnnounceMember;
 use piecelog_proto::disks::LogDiskFault;
 use piecelog_proto::{FileId, FileKey, GroupId, NodeId, RpcError};
@@ -28,12 +28,19 @@ const PLAN_INTERVAL: Duration = Duration::from_secs(1);
 const PLAN_INTERVAL_PER_NODE: Duration = Duration::from_millis(5);
 const ANNOUNCEMENT_INTERVAL: Duration = Duration::from_millis(500);
 
+/// The nodes that have been unable to serve each role for longer than the replacement timeout.
+#[derive(Default, PartialEq)]
+struct ExpiredNodes {
+    log: BTreeSet<NodeId>,
+    storage: BTreeSet<NodeId>,
+}
+
 pub(super) struct Controller<'a> {
     service: &'a RootService,
     replica: &'a Replica<RootMachine>,
     term: u64,
     /// The map version and the expired nodes of the last plan that was executed.
-    planned_inputs: (u64, BTreeSet<NodeId>),
+    planned_inputs: (u64, ExpiredNodes),
     next_plan_time: Instant,
     slot_deficits: SlotDeficits,
 }
@@ -45,6 +52,8 @@ impl<'a> Controller<'a> {
         term: u64,
     ) -> Self {
         service.disk_timers.clear();
+        service.log_disk_timers.clear();
+        service.reported_health.lock().clear();
         service.node_timers.clear();
         service.holder_timers.clear();
         service.usage.lock().clear();
@@ -82,10 +91,18 @@ impl<'a> Controller<'a> {
             .map(|(&node, info)| (node, if info.is_up { Duration::ZERO } else { down_timeout }));
         let idle_times = self.service.node_timers.advance(nodes, TICK);
         self.update_liveness(&map, &idle_times).await?;
+        self.update_health(&map).await?;
         let replacement_timeout = down_timeout.max(map.settings.replacement_timeout);
-        let expired_nodes = (idle_times.into_iter().chain(self.measure_disk_failures(&map)))
-            .filter_map(|(node, duration)| (duration > replacement_timeout).then_some(node));
-        self.update_placement(expired_nodes.collect()).await?;
+        let list_expired = |durations: BTreeMap<NodeId, Duration>| {
+            let expired = durations.into_iter().filter(|&(_, time)| time > replacement_timeout);
+            BTreeSet::from_iter(expired.map(|(node, _)| node))
+        };
+        let down_nodes = list_expired(idle_times);
+        self.update_placement(ExpiredNodes {
+            log: &down_nodes | &list_expired(self.measure_log_disk_hangs(&map)),
+            storage: &down_nodes | &list_expired(self.measure_disk_failures(&map)),
+        })
+        .await?;
         let lease_timeout = get_enforced_lease_timeout(&self.service.context, self.replica);
         self.expire_holders(lease_timeout.max(map.settings.lease_timeout)).await
     }
@@ -93,15 +110,34 @@ impl<'a> Controller<'a> {
     /// A node without a working disk is replaced like one that is down, and stays active. If most
     /// nodes have none, the cause is shared, and the others could not hold their data.
     fn measure_disk_failures(&self, map: &ClusterMap) -> BTreeMap<NodeId, Duration> {
-        let faults = self.service.disk_faults.list_faults();
         let nodes = map.nodes.iter().filter(|(_, info)| info.roles.storage && info.is_up);
         let (mut failed_nodes, working_nodes): (Vec<_>, Vec<_>) = nodes
             .map(|(&node, _)| (node, Duration::ZERO))
-            .partition(|(node, _)| faults.get(node).is_some_and(|fault| fault.has_failed_storage));
+            .partition(|(node, _)| map.nodes[node].health.has_failed_storage);
         if failed_nodes.len() > working_nodes.len() {
             failed_nodes.clear();
         }
         self.service.disk_timers.advance(failed_nodes.into_iter(), TICK)
+    }
+
+    fn measure_log_disk_hangs(&self, map: &ClusterMap) -> BTreeMap<NodeId, Duration> {
+        let nodes = map.nodes.iter().filter(|(_, info)| info.health.has_hung_log_disk());
+        let nodes = nodes.map(|(&node, _)| (node, LogDiskFault::MIN_HANG_DURATION));
+        self.service.log_disk_timers.advance(nodes, TICK)
+    }
+
+    async fn update_health(&self, map: &ClusterMap) -> Result<(), RpcError> {
+        let mut changes = Vec::new();
+        self.service.reported_health.lock().retain(|&node, &mut health| {
+            let info = map.nodes.get(&node).filter(|info| info.is_up);
+            changes.extend(info.filter(|info| info.health != health).map(|_| (node, health)));
+            info.is_some()
+        });
+        if changes.is_empty() {
+            return Ok(());
+        }
+        tracing::info!(?changes, "the health of nodes changed");
+        self.execute_command(RootCommand::Membership(MembershipCommand::SetHealth(changes))).await
     }
 
     async fn update_liveness(
@@ -112,7 +148,7 @@ impl<'a> Controller<'a> {
         let mut changes = Vec::new();
         for (node, info) in &map.nodes {
             let is_up = idle_times[node] <= self.service.options.down_timeout;
-            if is_up != info.is_up && info.state != NodeState::Lost {
+            if is_up != info.is_up && !info.state.is_lost() {
                 tracing::info!(%node, name = info.name, is_up, "the liveness of a node changed");
                 changes.push((*node, is_up));
             }
@@ -123,20 +159,20 @@ impl<'a> Controller<'a> {
         self.execute_command(RootCommand::Membership(MembershipCommand::SetLiveness(changes))).await
     }
 
-    async fn update_placement(&mut self, expired_nodes: BTreeSet<NodeId>) -> Result<(), RpcError> {
+    async fn update_placement(&mut self, expired_nodes: ExpiredNodes) -> Result<(), RpcError> {
         let inputs = (self.replica.read_state().membership.map.version, expired_nodes);
         if inputs == self.planned_inputs && Instant::now() < self.next_plan_time {
             return Ok(());
         }
         let membership = self.replica.read_state().membership.clone();
-        for command in plan_raft_commands(&membership, &inputs.1, &self.list_disk_faults()) {
+        for command in plan_raft_commands(&membership, &inputs.1.log) {
             tracing::info!(?command, "changing the membership");
             self.execute_command(RootCommand::Membership(command)).await?;
         }
         self.service.usage.lock().retain(|&node, _| membership.map.is_node_up(node));
         let mut usage = self.service.usage.lock().clone();
         self.slot_deficits.annotate_usage(&membership.map, &mut usage, Instant::now());
-        let storage_commands = plan_storage_commands(&membership.map, &inputs.1, &usage);
+        let storage_commands = plan_storage_commands(&membership.map, &inputs.1.storage, &usage);
         if !storage_commands.is_empty() {
             tracing::info!(group_count = storage_commands.len(), "changing storage groups");
             tracing::debug!(?storage_commands, ?usage);
@@ -147,11 +183,6 @@ impl<'a> Controller<'a> {
             + PLAN_INTERVAL
             + PLAN_INTERVAL_PER_NODE * membership.map.nodes.len() as u32;
         Ok(())
-    }
-
-    fn list_disk_faults(&self) -> BTreeMap<NodeId, LogDiskFault> {
-        let faults = self.service.disk_faults.list_faults().into_iter();
-        faults.filter_map(|(node, fault)| Some((node, fault.log?))).collect()
     }
 
     async fn expire_holders(&self, timeout: Duration) -> Result<(), RpcError> {

@@ -19,19 +19,19 @@ mod temporary_files;
 pub mod token;
 mod tokens;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
 use piecelog_controller::storage_placement::ClusterUsage;
-use piecelog_proto::cluster::ClusterMap;
+use piecelog_proto::cluster::{ClusterMap, NodeHealth};
 use piecelog_proto::control::Forwarded;
 use piecelog_proto::log::RenewLease;
 use piecelog_proto::namespace::LookupPath;
 use piecelog_proto::{MIN_FORMAT_VERSION, NodeId, Request, RpcError};
 use piecelog_raft::{RaftHost, Replica};
 use piecelog_rpc::{Router, Secret};
-use piecelog_service::disk_faults::DiskFaultTable;
 use piecelog_service::feature_level::{raise_feature_level, require_feature_level};
 use piecelog_service::{NodeContext, run_while_leading};
 
@@ -75,9 +75,12 @@ pub struct RootService {
     node_timers: IdleTimers<NodeId>,
     /// For how long each node has had no working disk while most others had one.
     disk_timers: IdleTimers<NodeId>,
+    /// For how long the log disk of each node has hung.
+    log_disk_timers: IdleTimers<NodeId>,
     holder_timers: IdleTimers<u64>,
     usage: Mutex<ClusterUsage>,
-    disk_faults: DiskFaultTable,
+    /// What each node has reported in this term. The controller copies it into the map.
+    reported_health: Mutex<BTreeMap<NodeId, NodeHealth>>,
     /// Locked from the comparison of an `AdminRevision` until its change is applied.
     admin_change_count: tokio::sync::Mutex<u64>,
 }
@@ -99,7 +102,8 @@ impl RootService {
             disk_timers: IdleTimers::default(),
             holder_timers: IdleTimers::default(),
             usage: Mutex::default(),
-            disk_faults: DiskFaultTable::default(),
+            reported_health: Mutex::default(),
+            log_disk_timers: IdleTimers::default(),
             admin_change_count: Default::default(),
         })
     }

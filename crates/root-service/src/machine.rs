@@ -148,6 +148,8 @@ impl RootMachine {
         let level = self.feature_level;
         if level >= MIN_FORMAT_VERSION && level > self.membership.map.format_version {
             self.membership.update_map(|map| map.format_version = level);
+            // Converted copies of the map lack details, so all nodes must fetch the complete one.
+            Arc::make_mut(&mut self.membership.map).skip_versions(0);
         }
     }
 

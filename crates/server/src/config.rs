@@ -259,6 +259,7 @@ impl NodeConfig {
             failure_domain: self.get_failure_domain().into(),
             is_up: true,
             state: NodeState::Active,
+            health: Default::default(),
         }
     }
 

@@ -9,8 +9,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use piecelog_proto::cluster::{Endpoint, MapUpdate, NodeInfo};
-use piecelog_proto::control::{ExchangeAddresses, Heartbeat, Standing, WaitForMapUpdate};
+use piecelog_proto::cluster::{Endpoint, MapUpdate, NodeHealth, NodeInfo, NodeState};
+use piecelog_proto::control::{ExchangeAddresses, Heartbeat, WaitForMapUpdate};
 use piecelog_proto::membership::{GetFormatVersion, GetMapUpdate};
 use piecelog_proto::{ErrorKind, FORMAT_VERSION, GroupId, RpcError};
 use piecelog_rpc::Router;
@@ -91,7 +91,10 @@ impl MapService {
     }
 
     /// Returns once this identity is no longer a member. Fails if another machine has replaced it.
-    pub(crate) async fn run_heartbeats(&self) -> Result<Standing, NodeError> {
+    pub(crate) async fn run_heartbeats(
+        &self,
+        get_health: impl Fn() -> NodeHealth,
+    ) -> Result<NodeState, NodeError> {
         let router = &self.context.cluster_router;
         let mut next_warning_time = Instant::now();
         let successor_address = loop {
@@ -99,14 +102,16 @@ impl MapService {
                 break address;
             }
             let next_time = Instant::now() + self.heartbeat_interval;
-            let result = match self.send_heartbeat(true).await {
-                Ok(Standing::Member) => self.receive_updates(next_time).await,
-                Ok(Standing::Removed) => return Ok(Standing::Removed),
+            let result = match self.send_heartbeat(Some(get_health())).await {
+                Ok(NodeState::Active | NodeState::Draining { .. }) => {
+                    self.receive_updates(next_time).await
+                }
+                Ok(NodeState::Removed) => return Ok(NodeState::Removed),
                 // With a new identity, the node would displace its substitute at the next restart.
-                Ok(Standing::Lost) => match self.receive_updates(Instant::now()).await {
+                Ok(NodeState::Lost) => match self.receive_updates(Instant::now()).await {
                     Ok(()) => match self.find_substitute() {
                         Some(substitute) => break substitute.address,
-                        None => return Ok(Standing::Lost),
+                        None => return Ok(NodeState::Lost),
                     },
                     Err(error) => Err(error),
                 },
@@ -160,8 +165,13 @@ impl MapService {
         (owner != self.context.node_id && endpoint.address != self.info.address).then_some(endpoint)
     }
 
-    pub(crate) async fn send_heartbeat(&self, is_up: bool) -> Result<Standing, RpcError> {
-        let info = NodeInfo { is_up, ..self.info.clone() };
+    /// A heartbeat without `health` reports that the node is shutting down.
+    pub(crate) async fn send_heartbeat(
+        &self,
+        health: Option<NodeHealth>,
+    ) -> Result<NodeState, RpcError> {
+        let (is_up, health) = (health.is_some(), health.unwrap_or_default());
+        let info = NodeInfo { is_up, health, ..self.info.clone() };
         self.context
             .call_group(GroupId::ROOT, &Heartbeat { node: self.context.node_id, info })
             .await

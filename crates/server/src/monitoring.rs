@@ -17,7 +17,6 @@ use hyper::{Response, StatusCode};
 use hyper_util::rt::TokioIo;
 use piecelog_rpc::{RequestStatistics, Server};
 use piecelog_runtime::{Listener, Stream};
-use piecelog_service::disk_faults::fetch_disk_faults;
 
 use self::metrics::Metrics;
 pub(crate) use self::report::NodeReport;
@@ -86,15 +85,12 @@ impl Monitor {
                 (StatusCode::OK, OPEN_METRICS, metrics.encode_text())
             }
             "/health/live" => (StatusCode::OK, PLAIN_TEXT, "live\n".into()),
-            "/health/ready" => {
-                let faults = fetch_disk_faults(&self.services.context.cluster_router).await;
-                match collect_report().list_readiness_problems(&faults).as_slice() {
-                    [] => (StatusCode::OK, PLAIN_TEXT, "ready\n".into()),
-                    problems => {
-                        (StatusCode::SERVICE_UNAVAILABLE, PLAIN_TEXT, problems.join("\n") + "\n")
-                    }
+            "/health/ready" => match collect_report().list_readiness_problems().as_slice() {
+                [] => (StatusCode::OK, PLAIN_TEXT, "ready\n".into()),
+                problems => {
+                    (StatusCode::SERVICE_UNAVAILABLE, PLAIN_TEXT, problems.join("\n") + "\n")
                 }
-            }
+            },
             _ => {
                 let message = "the paths are /metrics, /health/live and /health/ready\n";
                 (StatusCode::NOT_FOUND, PLAIN_TEXT, message.into())

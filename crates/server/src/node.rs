@@ -165,7 +165,7 @@ impl Node {
             let _ = timeout(HANDOVER_TIMEOUT, replicas.hand_over_leadership()).await;
         }
         drop(self.main_task);
-        let _ = timeout(LAST_HEARTBEAT_TIMEOUT, self.services.maps.send_heartbeat(false)).await;
+        let _ = timeout(LAST_HEARTBEAT_TIMEOUT, self.services.maps.send_heartbeat(None)).await;
         tracing::info!("the node has stopped");
     }
 }

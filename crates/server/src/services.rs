@@ -4,14 +4,14 @@ use std::convert::Infallible;
 use std::sync::Arc;
 
 use futures::future::{OptionFuture, join};
+use piecelog_proto::cluster::{NodeHealth, NodeState};
 use piecelog_proto::consensus::VerifyRaftFiles;
-use piecelog_proto::control::{AnnounceMember, DiskFault, Standing};
+use piecelog_proto::control::AnnounceMember;
 use piecelog_proto::disks::{DiskStatus, GetLogDiskFault, ListDisks, LogDiskFault};
 use piecelog_proto::statistics::GetRequestStatistics;
 use piecelog_rpc::Router;
 use piecelog_runtime::{DiskSpace, Environment, Task};
 use piecelog_service::NodeContext;
-use piecelog_service::disk_faults::report_disk_faults;
 use piecelog_storage_service::StorageService;
 
 use crate::address_exchange::AddressExchange;
@@ -124,10 +124,10 @@ impl Services {
         disks.chain(self.directories.failed_disks.clone()).collect()
     }
 
-    fn get_disk_fault(&self) -> DiskFault {
-        DiskFault {
+    fn get_health(&self) -> NodeHealth {
+        NodeHealth {
             has_failed_storage: self.storage.iter().any(|role| role.have_all_disks_failed()),
-            log: self.get_log_disk_fault(),
+            log_disk_fault: self.get_log_disk_fault(),
         }
     }
 
@@ -191,14 +191,13 @@ impl Services {
             Some(result) = OptionFuture::from(run_replicas) => {
                 Ok(result?)
             }
-            standing = self.maps.run_heartbeats() => match standing? {
-                Standing::Removed => Err(NodeError::Removed),
+            state = self.maps.run_heartbeats(|| self.get_health()) => match state? {
+                NodeState::Removed => Err(NodeError::Removed),
                 _ => { self.identity_scrubber.discard_identity().await?; Err(NodeError::IdentityLost) }
             },
             never = self.maps.run_map_cache(&self.directories) => Ok(never),
             error = self.formation.wait_for_conflict() => Err(error),
             never = self.address_exchange.run() => Ok(never),
-            never = report_disk_faults(&self.context, || self.get_disk_fault()) => Ok(never),
             never = self.authenticator.run_revocations() => Ok(never),
         }
     }

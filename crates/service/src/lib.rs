@@ -2,7 +2,6 @@
 
 mod context;
 pub mod departure;
-pub mod disk_faults;
 pub mod feature_level;
 mod forwarded_calls;
 mod leadership;

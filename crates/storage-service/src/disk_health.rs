@@ -9,11 +9,9 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
 use piecelog_controller::storage_placement::would_convert_groups;
-use piecelog_proto::cluster::NodeState;
 use piecelog_proto::membership::{ChangeNode, NodeChange};
 use piecelog_proto::{GroupId, RpcError};
 use piecelog_rpc::CallError;
-use piecelog_service::disk_faults::fetch_disk_faults;
 use tokio::time::Instant;
 
 use super::node::{QUERY_TIMEOUT, StorageNode};
@@ -60,12 +58,8 @@ pub async fn drain_on_disk_failure(node: Arc<StorageNode>) {
         }
         // If only puts fail, the probes cannot show that the failure has ended.
         may_recover = node.store.get_failure_time().is_some();
-        let change = match node.cluster_router.get_map().has_format_version(3) {
-            true => NodeChange::DrainFailedDisks,
-            false => NodeChange::Drain,
-        };
         let duration = node.options.disk_failure_timeout;
-        match send_change(&node, change).await {
+        match send_change(&node, NodeChange::DrainFailedDisks).await {
             Ok(()) => tracing::error!(?duration, "every disk has failed, so the node drains"),
             Err(error) => tracing::error!(?duration, %error, "cannot drain after a disk failure"),
         }
@@ -82,9 +76,7 @@ async fn activate_after_recovery(node: &StorageNode) {
             continue;
         }
         let map = node.cluster_router.get_map();
-        let is_draining =
-            map.nodes.get(&node.id).is_some_and(|info| info.state == NodeState::Draining);
-        if !(is_draining && map.has_format_version(3))
+        if !map.nodes.get(&node.id).is_some_and(|info| info.state.is_draining_failed_disks())
             || send_change(node, NodeChange::ActivateRecoveredDisks).await.is_ok()
         {
             return;
@@ -103,10 +95,9 @@ async fn send_change(node: &StorageNode, change: NodeChange) -> Result<(), CallE
 async fn wait_for_own_disk_failure(node: &StorageNode) {
     loop {
         wait_for_disk_failure(node).await;
-        let (faults, map) =
-            (fetch_disk_faults(&node.cluster_router).await, node.cluster_router.get_map());
-        let failed_nodes = faults.into_iter().filter(|(_, fault)| fault.has_failed_storage);
-        let failed_nodes = BTreeSet::from_iter(failed_nodes.map(|(id, _)| id).chain([node.id]));
+        let map = node.cluster_router.get_map();
+        let failed_nodes = map.nodes.iter().filter(|(_, info)| info.health.has_failed_storage);
+        let failed_nodes = BTreeSet::from_iter(failed_nodes.map(|(&id, _)| id).chain([node.id]));
         if failed_nodes.len() == 1 || !would_convert_groups(&map, &failed_nodes) {
             return;
         }

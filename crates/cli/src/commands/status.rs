@@ -70,7 +70,7 @@ fn format_summary(status: &ClusterStatus) -> String {
         "The cluster is {}: {} of {} nodes are up.",
         status.health,
         status.nodes.iter().filter(|node| node.is_up).count(),
-        status.nodes.iter().filter(|node| node.state != NodeState::Lost).count(),
+        status.nodes.iter().filter(|node| !node.state.is_lost()).count(),
     );
     let problems = status.problems.iter().chain(&status.risks);
     summary.extend(problems.map(|problem| format!("\n- {}", escape_control_characters(problem))));
@@ -85,7 +85,7 @@ fn format_nodes(nodes: &[NodeStatus]) -> String {
             (false, _) => "log",
         };
         let state = match (node.state, node.is_up) {
-            (NodeState::Lost, _) => "lost",
+            (NodeState::Lost | NodeState::Removed, _) => "lost",
             (_, false) => "down",
             (NodeState::Active, true) => "up",
             (_, true) => "draining",

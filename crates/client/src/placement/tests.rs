@@ -25,6 +25,7 @@ pub(crate) fn create_map(node_count: u64) -> ClusterMap {
             failure_domain: node.to_string(),
             is_up: true,
             state: NodeState::Active,
+            health: Default::default(),
         };
         map.nodes.insert(node, info);
     }

@@ -5,22 +5,31 @@
 
 use std::sync::Arc;
 
-use piecelog_proto::cluster::{ClusterMap, NodeState, REPLICA_COUNT};
+use piecelog_proto::MIN_FORMAT_VERSION;
+use piecelog_proto::cluster::{ClusterMap, REPLICA_COUNT};
 use piecelog_proto::control::VoterChange;
 use piecelog_proto::membership::UpgradeFormat;
 
 use super::Membership;
 
 impl Membership {
-    /// Continues from `map` if it is newer, and enables format version 3, which has this command.
-    pub fn adopt_map(&mut self, map: Arc<ClusterMap>) {
+    /// Continues from `map` if it is newer, and enables at least format version 3.
+    pub fn adopt_map(&mut self, mut map: Arc<ClusterMap>) {
         if map.version > self.map.version {
-            for &node in self.map.nodes.keys().filter(|node| !map.nodes.contains_key(node)) {
-                self.departed_nodes.insert(node, self.get_final_standing(node));
+            for (&node, own) in &self.map.nodes {
+                let final_state = own.state.get_final_state();
+                let has_details = map.has_format_version(MIN_FORMAT_VERSION);
+                let Some(info) = Arc::make_mut(&mut map).nodes.get_mut(&node) else {
+                    self.departed_nodes.insert(node, final_state);
+                    continue;
+                };
+                // A map of an earlier format shows neither a removal nor the cause of a drain.
+                if !has_details && info.state.is_lost() {
+                    info.state = final_state;
+                } else if !has_details && info.state.is_draining() && own.state.is_draining() {
+                    info.state = own.state;
+                }
             }
-            self.pending_removals.retain(|node| {
-                map.nodes.get(node).is_some_and(|info| info.state != NodeState::Active)
-            });
             for (&group, hosts) in &map.raft_groups {
                 self.voter_changes.remove(&group);
                 // The target of a change in progress is unknown, so this returns to its origin.

@@ -29,7 +29,7 @@ fn a_wiped_node_replaces_its_predecessor_for_good() {
     run_plans(&mut membership, &[]);
     membership.drop_departed_nodes();
     membership.register_node(old, info, Some(new)).unwrap();
-    assert_eq!(membership.get_standing(old), Some(Standing::Lost));
+    assert_eq!(membership.get_node_state(old), Some(NodeState::Lost));
     assert_eq!((membership.map.nodes.len(), membership.map.count_groups(new)), (3, 9));
 }
 
@@ -56,7 +56,7 @@ fn removal_keeps_three_active_nodes() {
     assert_eq!(change_node(&mut membership, 9, NodeChange::Drain), Err(ErrorKind::NotFound));
     run_plans(&mut membership, &[]);
     membership.drop_departed_nodes();
-    assert_eq!(membership.get_standing(NodeId(1)), Some(Standing::Removed));
+    assert_eq!(membership.get_node_state(NodeId(1)), Some(NodeState::Removed));
     assert_eq!(change_node(&mut membership, 1, NodeChange::Remove), Ok(()));
 }
 
@@ -88,4 +88,32 @@ fn a_handover_delays_no_other_removal() {
     membership.apply(MembershipCommand::DropNodes(vec![NodeId(4)])).unwrap();
     assert!(membership.map.nodes.contains_key(&NodeId(5)));
     assert!(!membership.map.nodes.contains_key(&NodeId(4)), "the empty node was not dropped");
+}
+
+#[test]
+fn a_replayed_change_of_a_drain_keeps_the_map_version_and_cancels_a_removal() {
+    for (format_version, expected_version, then_remove) in [(3, 2, false), (4, 3, true)] {
+        let mut membership =
+            Membership::new(Arc::new(ClusterMap { format_version, ..create_map(4, 4) }));
+        for change in [NodeChange::DrainFailedDisks, NodeChange::Remove, NodeChange::Drain] {
+            change_node(&mut membership, 1, change).unwrap();
+        }
+        let expected_state = NodeState::Draining { cause: DrainCause::Operator, then_remove };
+        assert_eq!(membership.get_node_state(NodeId(1)), Some(expected_state));
+        assert_eq!(membership.map.version, expected_version);
+    }
+}
+
+#[test]
+fn a_successor_continues_a_removal_but_not_a_drain_for_failed_disks() {
+    let removal = NodeState::Draining { cause: DrainCause::Operator, then_remove: true };
+    for (change, expected) in [
+        (NodeChange::Remove, [NodeState::Removed, removal]),
+        (NodeChange::DrainFailedDisks, [NodeState::Lost, NodeState::Active]),
+    ] {
+        let mut membership = create_membership(4);
+        change_node(&mut membership, 2, change).unwrap();
+        membership.register_node(NodeId(20), create_node_info(2, 4), Some(NodeId(2))).unwrap();
+        assert_eq!([2, 20].map(|node| membership.map.nodes[&NodeId(node)].state), expected);
+    }
 }

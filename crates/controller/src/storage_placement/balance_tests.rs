@@ -419,7 +419,7 @@ fn coded_groups_wait_for_a_sixth_node_if_their_copies_would_not_fit() {
     for (percent, is_conversion_expected) in [(20, true), (60, false)] {
         let mut model = Model::new(Redundancy::Auto, 100, &[1; 6]);
         model.fill_disks(percent, 50);
-        model.map.nodes.get_mut(&NodeId(1)).unwrap().state = NodeState::Draining;
+        model.map.nodes.get_mut(&NodeId(1)).unwrap().state = NodeState::DRAINING;
         model.apply_plans();
         let is_converted = !model.map.storage_groups.values().any(|group| group.scheme.is_coded());
         assert_eq!(is_converted, is_conversion_expected, "at {percent}%");

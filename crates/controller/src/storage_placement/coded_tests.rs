@@ -120,7 +120,7 @@ fn groups_become_replicated_only_when_too_few_nodes_are_active() {
     get_node(&mut map, 1).is_up = false;
     settle_map(&mut map, &[1]);
     assert_eq!(list_coded_groups(&map).count(), 6);
-    get_node(&mut map, 1).state = NodeState::Draining;
+    get_node(&mut map, 1).state = NodeState::DRAINING;
     settle_map(&mut map, &[]);
     assert_eq!((list_coded_groups(&map).count(), map.count_groups(NodeId(1))), (0, 0));
 }
@@ -129,7 +129,7 @@ fn groups_become_replicated_only_when_too_few_nodes_are_active() {
 fn draining_one_of_six_domains_keeps_the_groups_but_closes_them() {
     let mut map = create_coded_cluster(12, 6);
     for number in [6, 12] {
-        get_node(&mut map, number).state = NodeState::Draining;
+        get_node(&mut map, number).state = NodeState::DRAINING;
     }
     settle_map(&mut map, &[]);
     assert_eq!([6, 12].map(|number| map.count_groups(NodeId(number))), [0, 0]);

@@ -24,6 +24,7 @@ pub fn add_node(map: &mut ClusterMap, number: u64, domain: u64) {
         failure_domain: format!("rack{domain}"),
         is_up: true,
         state: NodeState::Active,
+        health: Default::default(),
     };
     map.nodes.insert(NodeId(number), info);
 }
@@ -145,7 +146,7 @@ fn a_wiped_node_of_three_is_replaced_by_its_successor() {
 fn a_draining_node_also_leaves_groups_whose_change_is_incomplete() {
     let mut map = create_cluster(5, 5);
     apply_storage_commands(&mut map, &[StorageCommand::Rejoin { node: NodeId(1) }]);
-    get_node(&mut map, 1).state = NodeState::Draining;
+    get_node(&mut map, 1).state = NodeState::DRAINING;
     settle_map(&mut map, &[]);
     assert_eq!(count_groups(&map, NodeId(1)), 0);
 }

@@ -14,11 +14,7 @@ pub fn run_plans(membership: &mut Membership, expired_nodes: &[NodeId]) -> usize
             let finish = FinishVoterChange { group, map_version: change.map_version };
             membership.apply(MembershipCommand::FinishVoterChange(finish)).unwrap();
         }
-        let commands = plan_raft_commands(
-            membership,
-            &expired_nodes.iter().copied().collect(),
-            &BTreeMap::new(),
-        );
+        let commands = plan_raft_commands(membership, &expired_nodes.iter().copied().collect());
         if commands.is_empty() {
             return command_count;
         }

@@ -1,6 +1,6 @@
-//! The choice of a log group for new files at format version 2, which counts all hosts as voters.
+//! The choice of a log group for new files.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use piecelog_controller::example_maps::create_map;
 use piecelog_controller::membership::{Membership, MembershipCommand};
@@ -15,8 +15,7 @@ const GROUP: GroupId = GroupId(1);
 
 /// Stops two hosts of [`GROUP`]. The first `early_count` of them expire before the other stops.
 fn create_outage(early_count: usize) -> Membership {
-    let mut membership =
-        Membership::new(ClusterMap { format_version: 2, ..create_map(9, 9) }.into());
+    let mut membership = Membership::new(create_map(9, 9).into());
     for down_count in [early_count, 2] {
         let hosts = membership.map.raft_groups[&GROUP][..down_count].iter();
         let changes = hosts.map(|&host| (host, false)).collect();
@@ -29,7 +28,7 @@ fn create_outage(early_count: usize) -> Membership {
 fn apply_plan(membership: &mut Membership) {
     let map = membership.map.clone();
     let expired_nodes = map.nodes.keys().copied().filter(|&node| !map.is_node_up(node)).collect();
-    for command in plan_raft_commands(membership, &expired_nodes, &BTreeMap::new()) {
+    for command in plan_raft_commands(membership, &expired_nodes) {
         membership.apply(command).unwrap();
     }
 }
@@ -41,7 +40,7 @@ fn assert_group_is_avoided(map: &ClusterMap) {
 }
 
 #[test]
-fn new_files_avoid_a_group_without_a_majority_at_level_2() {
+fn new_files_avoid_a_group_without_a_majority() {
     let mut membership = create_outage(0);
     assert_group_is_avoided(&membership.map);
     // `node recover` declares the nodes lost, and the survivor then needs their replacements.
@@ -56,7 +55,6 @@ fn new_files_avoid_a_group_without_a_majority_at_level_2() {
 }
 
 #[test]
-#[should_panic(expected = "a new file went to a group without a majority")]
-fn new_files_avoid_a_group_that_lost_its_majority_during_a_replacement_at_level_2() {
+fn new_files_avoid_a_group_that_lost_its_majority_during_a_replacement() {
     assert_group_is_avoided(&create_outage(1).map);
 }

@@ -49,6 +49,7 @@ pub fn create_map(addresses: impl IntoIterator<Item = String>) -> ClusterMap {
             failure_domain: String::new(),
             is_up: true,
             state: NodeState::Active,
+            health: Default::default(),
         };
         map.nodes.insert(NodeId(id), info);
     }

@@ -48,6 +48,7 @@ pub async fn start_server(
         failure_domain: String::new(),
         is_up: true,
         state: NodeState::Active,
+        health: Default::default(),
     };
     let identity = ServerIdentity { cluster_id: ClusterId(1), node_id, certificate: None };
     let authenticator = Arc::new(RoleAuthenticator);

@@ -7,9 +7,8 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use piecelog_proto::NodeId;
-use piecelog_proto::cluster::{ClusterMap, NodeState};
+use piecelog_proto::cluster::ClusterMap;
 use piecelog_proto::consensus::ReplicaStatus;
-use piecelog_proto::control::DiskFaults;
 use piecelog_proto::disks::{DiskStatus, LogDiskFault};
 use piecelog_proto::log::LogGroupStatus;
 use piecelog_proto::storage::StorageStatus;
@@ -47,19 +46,18 @@ impl NodeReport {
     }
 
     /// Returns the reasons why no other node may be stopped. That node may be in any group.
-    pub(super) fn list_readiness_problems(&self, faults: &DiskFaults) -> Vec<String> {
+    pub(super) fn list_readiness_problems(&self) -> Vec<String> {
         let storage_members = self.map.storage_groups.values().map(|group| &group.current.members);
         let storage_members = BTreeSet::from_iter(storage_members.flatten());
         let hosts = BTreeSet::from_iter(self.map.raft_groups.values().flatten());
         let members = hosts.union(&storage_members).filter(|&&&member| member != self.node);
         let member_problems = members.filter_map(|&member| {
             let info = self.map.nodes.get(member)?;
-            let fault = faults.get(member).copied().unwrap_or_default();
-            let problem = if !info.is_up || info.state == NodeState::Lost {
+            let problem = if !info.is_up || info.state.is_lost() {
                 "is down and not replaced"
-            } else if fault.has_failed_storage && storage_members.contains(member) {
+            } else if info.health.has_failed_storage && storage_members.contains(member) {
                 "has no working disk and is not replaced"
-            } else if fault.log.is_some_and(LogDiskFault::is_hung) && hosts.contains(member) {
+            } else if info.health.has_hung_log_disk() && hosts.contains(member) {
                 "has a log disk that hangs, and is not replaced"
             } else {
                 return None;

@@ -16,7 +16,6 @@ use super::ReplicaManager;
 const PROBE_FILE: &str = "probe";
 const REPORT_INTERVAL: Duration = Duration::from_secs(1);
 const INTERVALS_PER_PROBE: u32 = 10;
-const MIN_HANG_DURATION: Duration = Duration::from_secs(10);
 
 impl ReplicaManager {
     pub(super) async fn detect_disk_faults(&self) -> Infallible {
@@ -30,8 +29,8 @@ impl ReplicaManager {
             let (mut probe, mut duration) = (pin!(self.write_probe()), Duration::ZERO);
             while timeout(REPORT_INTERVAL, &mut probe).await.is_err() {
                 duration += REPORT_INTERVAL;
-                if duration >= MIN_HANG_DURATION {
-                    *self.disk_fault.lock() = Some(LogDiskFault::Hung { duration });
+                if duration >= LogDiskFault::MIN_HANG_DURATION {
+                    *self.disk_fault.lock() = Some(LogDiskFault::Hung);
                 }
             }
         }

@@ -102,7 +102,7 @@ impl<S: StateMachine> LeaderDuties<S> {
         let map = self.context.cluster_router.get_map();
         let mut rival_count = 0;
         for &host in hosts.iter().take(REPLICA_COUNT).filter(|host| !voters.contains(host)) {
-            if map.nodes.get(&host).is_none_or(|info| info.state != NodeState::Lost) {
+            if map.nodes.get(&host).is_none_or(|info| !info.state.is_lost()) {
                 let status = fetch_replica_status(&self.context, host, group).await;
                 rival_count += usize::from(!status.is_ok_and(|status| status.last_index == 0));
             }

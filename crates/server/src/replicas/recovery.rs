@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use futures::future::join_all;
 use piecelog_history::Command;
-use piecelog_proto::cluster::{ClusterMap, NodeState};
+use piecelog_proto::cluster::ClusterMap;
 use piecelog_proto::membership::{GetFormatVersion, RecoverGroups};
 use piecelog_proto::{GroupId, NodeId, RpcError, require};
 
@@ -23,7 +23,7 @@ impl ReplicaManager {
         let checks = request.lost_nodes.iter().map(|&node| self.context.require_unreachable(node));
         join_all(checks).await.into_iter().collect::<Result<(), _>>()?;
         let mut lost_nodes = BTreeSet::from_iter(request.lost_nodes);
-        let recorded = map.nodes.iter().filter(|(_, info)| info.state == NodeState::Lost);
+        let recorded = map.nodes.iter().filter(|(_, info)| info.state.is_lost());
         lost_nodes.extend(recorded.map(|(&node, _)| node));
         // An outdated replica may list voters that have left the cluster.
         let voters =

@@ -76,7 +76,7 @@ fn a_draining_node_that_gets_a_new_disk_stays_drained() {
         cluster.start_nodes([3]).await;
         let successor = cluster.get_node_id(3);
         cluster.wait_for_map(|map| map.nodes.contains_key(&successor)).await;
-        assert_eq!(cluster.get_map().nodes[&successor].state, NodeState::Draining);
+        assert_eq!(cluster.get_map().nodes[&successor].state, NodeState::DRAINING);
     });
 }
 

@@ -394,7 +394,7 @@ fn a_stall_of_many_disks_drains_no_node_and_converts_no_group() {
 fn a_restart_with_working_disks_cancels_only_the_own_drain_of_a_node() {
     for (change, expected) in [
         (NodeChange::DrainFailedDisks, NodeState::Active),
-        (NodeChange::Drain, NodeState::Draining),
+        (NodeChange::Drain, NodeState::DRAINING),
     ] {
         run_with_file(4, async |cluster, client, _| {
             let node = cluster.get_node_id(FIRST_STORAGE_INDEX);
@@ -422,7 +422,7 @@ fn an_operators_drain_outlasts_the_own_drain_of_a_node() {
             cluster.start_nodes([FIRST_STORAGE_INDEX]).await;
             sleep(Duration::from_secs(40)).await;
             let node = cluster.get_node_id(FIRST_STORAGE_INDEX);
-            assert_eq!(cluster.get_map().nodes[&node].state, NodeState::Draining);
+            assert_eq!(cluster.get_map().nodes[&node].state, NodeState::DRAINING);
         });
     }
 }

@@ -338,6 +338,7 @@ async fn start_server(
         failure_domain: node_id.to_string(),
         is_up: true,
         state: mock.lock().map.nodes.get(&node_id).map_or(NodeState::Active, |info| info.state),
+        health: Default::default(),
     };
     mock.lock().change_map(|map| map.nodes.insert(node_id, info));
     let identity =

@@ -112,7 +112,7 @@ async fn a_node_cancels_its_own_drain_at_format_version_2() {
     fixture
         .mock
         .lock()
-        .change_map(|map| map.nodes.get_mut(&node).unwrap().state = NodeState::Draining);
+        .change_map(|map| map.nodes.get_mut(&node).unwrap().state = NodeState::DRAINING);
     fixture.stop_node(3);
     let directory = fixture.get_directory(3).join("pieces");
     std::fs::remove_file(&directory).unwrap();
