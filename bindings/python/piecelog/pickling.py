@@ -14,7 +14,7 @@ def _get_shared_client(config: Path, timeout: float, cluster_id: int) -> Client:
     if client._cluster_id != cluster_id:
         raise InvalidArgumentError(
             f"the pickle belongs to cluster_id {cluster_id}, but {str(config)!r} has cluster_id "
-            f"{client._cluster_id}"
+            f"{client._cluster_id}; a new formation or a recovery of the root group changes that ID"
         )
     return client
 

@@ -201,7 +201,9 @@ impl ClusterStatus {
             storage_groups.map(|(&id, group)| StorageGroupStatus::new(id, group, &nodes)).collect();
         let problems = list_problems(&nodes, &raft_groups, &storage_groups);
         // Clients upload to any group with a quorum, and a replicated one accepts every piece.
-        let is_available = raft_groups.iter().all(RaftGroupStatus::is_available)
+        let is_available = raft_groups
+            .iter()
+            .all(|group| group.is_available() && group.voter_count > 1)
             && storage_groups.iter().any(|group| group.is_available() && !group.scheme.is_coded())
             && storage_groups.iter().all(StorageGroupStatus::is_readable);
         Self {

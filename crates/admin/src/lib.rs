@@ -12,6 +12,7 @@ mod path_status;
 mod pins;
 mod problems;
 mod raft_files;
+mod recovery;
 mod versions;
 
 pub use cluster_status::{
@@ -22,7 +23,7 @@ pub use fsck::{FileDamage, FsckReport, verify_path};
 pub use node_status::NodeStatus;
 pub use operations::{
     change_node, create_token, declare_disks_lost, fetch_settings, find_node, find_node_with_name,
-    list_tokens, recover_groups, revoke_token, update_settings,
+    list_tokens, revoke_token, update_settings,
 };
 pub use path_status::{
     FileSummary, PathKind, PathStatus, describe_path, get_path_status, list_directory,
@@ -30,4 +31,5 @@ pub use path_status::{
 };
 pub use pins::{PinStatus, list_pins, release_pins};
 pub use raft_files::{RaftFileReport, verify_raft_files};
+pub use recovery::{Recovery, rebuild_groups, recover_groups};
 pub use versions::{TagSummary, VersionEvent, list_tag_summaries};

@@ -94,6 +94,7 @@ fn is_from_client(command: &Command) -> bool {
             | Command::CloneFile { .. }
             | Command::AdvanceClock { .. }
             | Command::RecoverFromMinority
+            | Command::BeginEpoch(_)
     )
 }
 

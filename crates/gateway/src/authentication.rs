@@ -48,7 +48,7 @@ async fn verify_credentials(
 ) -> Result<TokenClaims> {
     let Some(url) = SignedUrl::parse(uri) else { return verify_bearer_token(state, headers).await };
     let id = state.create_signer().verify_url(&url, state.get_unix_ms() / 1000)?;
-    let claims = TokenClaims { id, expires_unix_ms: None };
+    let claims = TokenClaims { id, ..TokenClaims::default() };
     claims.check_validity(state.client.router())?;
     Ok(claims)
 }

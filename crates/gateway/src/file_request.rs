@@ -84,11 +84,12 @@ impl FromRequestParts<SharedState> for FileRequest {
         let path = path.map_err(HttpError::from_bad_request)?.map(|path| path.0);
         let Parameters(FileParameters { version, file, cluster }) =
             Parameters::from_request_parts(parts, state).await?;
-        let cluster_id = state.client.router().pool().get_access().cluster_id;
+        let cluster_id = state.client.router().get_public_id();
         if let Some(other_id) = cluster.filter(|&id| id != cluster_id.0) {
             return Err(format_error!(
                 NotFound,
-                "the URL belongs to cluster {other_id}, but the gateway serves cluster {cluster_id}"
+                "the URL belongs to cluster {other_id}, but the gateway serves cluster {cluster_id}; \
+                 a new formation or a recovery of the root group changes that ID"
             )
             .into());
         }

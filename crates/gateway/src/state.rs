@@ -46,7 +46,13 @@ impl GatewayState {
 
     /// The key follows the configured token, so replacing that token invalidates all signed URLs.
     pub(crate) fn create_signer(&self) -> UrlSigner {
-        UrlSigner::new(&self.client.router().pool().get_access().token)
+        let router = self.client.router();
+        let token = &router.pool().get_access().token;
+        // The node token and the token of `init` are valid in more than one epoch.
+        match router.get_map().epoch.id {
+            0 => UrlSigner::new(token),
+            epoch_id => UrlSigner::new(&format!("{} {epoch_id}", token.as_str()).into()),
+        }
     }
 
     pub(crate) fn get_unix_ms(&self) -> u64 {

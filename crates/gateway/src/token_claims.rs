@@ -7,6 +7,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use futures::{StreamExt, stream};
 use piecelog_client::{GroupId, Result};
+use piecelog_proto::cluster::ClusterEpoch;
 use piecelog_proto::{Role, codec, format_error};
 use piecelog_rpc::ClusterRouter;
 use ring::digest::SHA256_OUTPUT_LEN;
@@ -15,25 +16,31 @@ use tokio::time::{Instant, sleep};
 const POLL_INTERVAL: Duration = Duration::from_millis(400);
 const POLL_TIMEOUT: Duration = Duration::from_secs(2);
 
-/// What can end the access of an authenticated request. The node token has neither field.
+/// What can end the access of an authenticated request. The node token has none of the fields.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct TokenClaims {
     pub(crate) id: Option<u64>,
     pub(crate) expires_unix_ms: Option<u64>,
+    pub(crate) epoch: Option<ClusterEpoch>,
 }
 
 impl TokenClaims {
     /// Does not verify the signature of `token`, for which only nodes have the key.
     pub(crate) fn parse_token(token: &str) -> Option<Self> {
         let bytes = hex::decode(token.trim().strip_prefix("pl_")?).ok()?;
-        let (claims, _) = bytes.split_last_chunk::<SHA256_OUTPUT_LEN>()?;
-        let (id, _, expires_unix_ms): (u64, Role, _) = codec::compact::decode(claims).ok()?;
-        Some(Self { id: Some(id), expires_unix_ms })
+        let (mut claims, _) = bytes.split_last_chunk::<SHA256_OUTPUT_LEN>()?;
+        let (id, _, expires_unix_ms): (u64, Role, _) = codec::compact::take(&mut claims).ok()?;
+        let epoch = codec::compact::decode(claims).unwrap_or_default();
+        Some(Self { id: Some(id), expires_unix_ms, epoch: Some(epoch) })
     }
 
     pub(crate) fn check_validity(self, router: &ClusterRouter) -> Result<()> {
         if self.id.is_some_and(|id| router.get_map().revoked_tokens.contains(&id)) {
             return Err(format_error!(PermissionDenied, "the token was revoked"));
+        }
+        let recovery_count = router.get_map().epoch.recovery_count;
+        if self.epoch.is_some_and(|epoch| epoch.recovery_count < recovery_count) {
+            return Err(format_error!(PermissionDenied, "`node recover` has ended the token"));
         }
         let now_unix_ms = router.pool().environment().get_unix_ms();
         if self.expires_unix_ms.is_some_and(|unix_ms| unix_ms <= now_unix_ms) {

@@ -7,7 +7,7 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use bytes::Bytes;
-use piecelog_proto::cluster::RetentionPolicy;
+use piecelog_proto::cluster::{CounterSkip, RetentionPolicy};
 use piecelog_proto::codec::compact;
 use piecelog_proto::gateway::AddTimedPin;
 use piecelog_proto::log::inline::StorePack;
@@ -81,9 +81,11 @@ pub enum Command {
     /// Gives [`Output::Tagged`].
     RemoveTag(RemoveTag),
     SetRetention(SetRetention),
-    /// Lets a replica that may lack committed entries continue alone. It ends all leases, discards
-    /// their results, fences all files, and skips the lease IDs and deaths that may have been lost.
+    /// Like [`Self::BeginEpoch`], with a constant distance. Only logs of formats 1 to 3 have it.
     RecoverFromMinority,
+    /// Lets a replica that may lack committed entries continue alone. It ends all leases, discards
+    /// their results, fences all files, and skips all numbers that may have been used.
+    BeginEpoch(CounterSkip),
     /// Gives [`Output::Pending`] while the request waits.
     SetLock(SetLock),
     /// Gives [`Output::Pinned`].
@@ -133,6 +135,27 @@ pub struct CommitInline {
 }
 
 impl Command {
+    /// Returns false for the commands that reads and the end of a recovery need. No client relies on
+    /// their durability, so the only voter of a recovered group may commit them.
+    pub fn needs_second_voter(&self) -> bool {
+        !matches!(
+            self,
+            Self::BeginEpoch(_)
+                | Self::RaiseFeatureLevel { .. }
+                | Self::AdvanceClock { .. }
+                | Self::SetIndexLimit { .. }
+                | Self::SetLeaseTimeout(_)
+                | Self::DeleteFiles { .. }
+                | Self::OpenLease { .. }
+                | Self::SettleLease { .. }
+                | Self::EndLeases { .. }
+                | Self::AcquirePin(_)
+                | Self::AddTimedPin(_)
+                | Self::ReleasePins { .. }
+                | Self::SetLock(_)
+        )
+    }
+
     pub fn get_commit(&self) -> Option<&Commit> {
         match self {
             Self::Commit(commit) | Self::CommitInline(CommitInline { commit, .. }) => Some(commit),

@@ -50,7 +50,7 @@ pub(crate) struct File {
     pub maintenance_ms: Option<u64>,
     /// Since when every maintenance has left work undone.
     backlog_start_ms: Option<u64>,
-    fence_count: u64,
+    pub fence_count: u64,
     collective_tags: OrdMap<Arc<str>, CollectiveTag>,
     /// By deadline. Deadline 0 starts a timeout at the next maintenance, when the clock is current.
     timers: OrdSet<(u64, Timer)>,

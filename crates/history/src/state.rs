@@ -11,6 +11,7 @@ mod pins;
 mod prefetch;
 mod queries;
 mod reclamation;
+mod recovery;
 mod requests;
 mod snapshot;
 mod space;
@@ -37,9 +38,6 @@ pub use self::statistics::FileStatistics;
 use crate::context::{Budget, Clock, Context};
 use crate::file::File;
 use crate::{Command, HistoryOptions, Output};
-
-/// More leases, packs, deaths, fences or versions than the entries that a replica lacks can cause.
-const MAX_LOST_COUNT: u64 = 1 << 32;
 
 pub struct LogState {
     group: GroupId,
@@ -115,7 +113,8 @@ impl LogState {
             Command::RaiseFeatureLevel { level } => {
                 self.context.feature_level = self.context.feature_level.max(level);
             }
-            Command::RecoverFromMinority => self.recover_from_minority(),
+            Command::RecoverFromMinority => self.begin_epoch(|_| recovery::LEGACY_SKIP_COUNT),
+            Command::BeginEpoch(skip) => self.begin_epoch(|next| skip.count_skipped(next)),
             Command::CloseTags(request) => self.close_tags(request)?,
             Command::SetLeaseTimeout(timeout) => self.context.leases.timeout = Some(timeout),
             Command::OpenLease { client, secret } => return Ok(self.open_lease(&client, secret)),
@@ -168,26 +167,6 @@ impl LogState {
         for id in files.map(|(&id, _)| id).collect::<Vec<_>>() {
             self.update_stored_file(id, File::delete_content);
             self.file_count -= 1;
-        }
-    }
-
-    fn recover_from_minority(&mut self) {
-        for id in self.context.leases.iter().map(|(id, _)| id).collect::<Vec<_>>() {
-            self.end_lease(id);
-            self.context.leases.expire_results(id);
-        }
-        self.context.leases.last_id.0 += MAX_LOST_COUNT;
-        if self.context.has_feature_level(2) {
-            self.context.packs.open_number += MAX_LOST_COUNT;
-        }
-        self.context.deaths.skip_deaths(MAX_LOST_COUNT);
-        for id in self.files.keys().copied().collect::<Vec<_>>() {
-            self.update_stored_file(id, |file, context| {
-                file.raise_fence(MAX_LOST_COUNT, context);
-                if context.has_feature_level(3) {
-                    file.versions.skip_versions(MAX_LOST_COUNT);
-                }
-            });
         }
     }
 

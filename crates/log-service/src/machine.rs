@@ -76,6 +76,10 @@ impl StateMachine for LogMachine {
         self.0.begin_command(command)
     }
 
+    fn needs_second_voter(command: &Command) -> bool {
+        command.needs_second_voter()
+    }
+
     fn continue_command(&mut self) -> bool {
         self.0.continue_command()
     }

@@ -1,6 +1,7 @@
 //! The requests that read a log group, and the quorum checks that they need (I3).
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use piecelog_history::LogState;
 use piecelog_proto::checksum::CHUNK_BYTES;
@@ -10,7 +11,9 @@ use piecelog_proto::log::{
     Consistency, GetAppliedIndex, GetFileStatus, ResolveRead, SelectStaleVersions, VersionSelector,
 };
 use piecelog_proto::publication::{DiffVersions, GetRetention, ListVersions};
-use piecelog_proto::reclamation::{GetPieceStates, ListDeadPieces, ListLiveChunks, PieceState};
+use piecelog_proto::reclamation::{
+    GetPieceStates, ListDeadPieces, ListLiveChunks, PieceState, WaitForAllVoters,
+};
 use piecelog_proto::{
     ErrorKind, FileId, GroupId, Request, Result, Role, RpcError, Version, format_error,
 };
@@ -21,6 +24,9 @@ use super::{GroupRoutes, LogGroup};
 
 /// Bounds the time for which a query about piece states delays commits.
 const PIECES_PER_STATE_LOCK: usize = 512;
+
+/// A storage node repeats its request while a voter is down.
+const VOTER_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// A query that may cost more budget units, of about 25 ns, runs without the state lock.
 pub(super) const MAX_LOCKED_QUERY_UNITS: usize = 1024;
@@ -57,8 +63,14 @@ impl<R: Request> Query<R> {
     }
 }
 
+async fn wait_for_all_voters(group: Arc<LogGroup>, _: WaitForAllVoters) -> Result<(), RpcError> {
+    let result = tokio::time::timeout(VOTER_TIMEOUT, group.replica.wait_for_all_voters()).await;
+    result.map_err(|_| format_error!(Unavailable, "a voter lacks committed entries"))?
+}
+
 impl GroupRoutes<'_> {
     pub(super) fn add_queries(&mut self) {
+        self.add_async_handler(wait_for_all_voters, |request| request.group);
         self.add_handler(get_file_status, |request| request.file.group);
         self.add_handler(resolve_read, |request| request.file.group);
         self.add_handler(select_stale_versions, |request| request.file.group);

@@ -1,5 +1,6 @@
 //! The versioned cluster map: nodes, groups and cluster-wide settings.
 
+mod epoch;
 mod node_state;
 mod splits;
 mod storage_group;
@@ -12,6 +13,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+pub use self::epoch::{ClusterEpoch, CounterSkip};
 pub use self::node_state::{DrainCause, NodeHealth, NodeState};
 pub use self::storage_group::{RedundancyScheme, SpacePressure, StorageGroup, StorageMembership};
 pub use self::update::{MapJournal, MapUpdate};
@@ -119,6 +121,8 @@ pub struct ClusterMap {
     pub version: u64,
     /// Random. It tells apart clusters that were formed from the same configuration files.
     pub formation_id: u64,
+    #[serde(default)]
+    pub epoch: ClusterEpoch,
     /// The highest format version that may be used. Every node supports it, and clients that do not
     /// are refused. It never decreases.
     pub format_version: u32,
@@ -140,6 +144,7 @@ impl Default for ClusterMap {
         Self {
             version: 0,
             formation_id: 0,
+            epoch: ClusterEpoch::default(),
             format_version: FORMAT_VERSION,
             settings: ClusterSettings::default(),
             nodes: BTreeMap::new(),

@@ -1,7 +1,6 @@
 //! Requests about the cluster map, its nodes and its tokens.
 //!
 //! All are idempotent, and go to the leader of the root group unless they mention their recipient.
-//! The numbers from 150 belong to the requests that only nodes exchange, in the server crate.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -15,13 +14,12 @@ define_methods! {
     100, Reader: GetMapUpdate => Option<MapUpdate>;
     110, Admin: ChangeNode => ();
     111, Admin: SetClusterSettings => ();
-    112, Admin: RecoverGroups => Vec<GroupId>;
+    112, Admin: RecoverGroups => RecoveredGroups;
     114, Admin: GetFormatVersion => u32;
     115, Admin: ApplyAdminChange => Result<(), AdminRevision>;
     120, Admin: CreateToken => String;
     121, Admin: ListTokens => Vec<TokenInfo>;
     122, Admin: RevokeToken => ();
-    123, Admin: ListConnectedTokens => Vec<TokenInfo>;
 }
 
 /// Returns the changes from `known_version` to the recipient's map, if that is newer.
@@ -55,11 +53,20 @@ pub enum NodeChange {
 }
 
 /// Makes the recipient, a log node, the only voter of each Raft group whose other voters are all
-/// lost, and returns those groups. Commits that the recipient lacks are discarded.
+/// lost. Commits that the recipient lacks are discarded.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RecoverGroups {
     /// In addition to the nodes that the cluster map shows as lost. None of them may answer.
     pub lost_nodes: Vec<NodeId>,
+    /// Selects the root group instead of the log groups. Its recovery ends the sender's token.
+    pub is_root: bool,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct RecoveredGroups {
+    pub groups: Vec<GroupId>,
+    /// The only valid token, if this request has recovered the root group.
+    pub admin_token: Option<String>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -118,11 +125,6 @@ pub struct CreateToken {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ListTokens;
 
-/// Returns the valid tokens that have connected to the recipient since its start, as
-/// [`TokenInfo::from_unknown_id`] describes them.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct ListConnectedTokens;
-
 /// Makes every node refuse the tokens called `name`, also on open connections.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RevokeToken {
@@ -137,20 +139,4 @@ pub struct TokenInfo {
     pub created_unix_ms: u64,
     pub expires_unix_ms: Option<u64>,
     pub is_revoked: bool,
-}
-
-const UNKNOWN_TOKEN_PREFIX: &str = "unknown-";
-
-impl TokenInfo {
-    /// Describes a token whose registration is lost. [`RevokeToken`] accepts its name.
-    pub fn from_unknown_id(id: u64) -> Self {
-        let (name, role) = (format!("{UNKNOWN_TOKEN_PREFIX}{id}"), Role::Reader);
-        Self { id, name, role, created_unix_ms: 0, expires_unix_ms: None, is_revoked: false }
-    }
-
-    /// Returns the result of [`Self::from_unknown_id`] that has `name`.
-    pub fn from_unknown_name(name: &str) -> Option<Self> {
-        let id = name.strip_prefix(UNKNOWN_TOKEN_PREFIX)?.parse().ok()?;
-        Some(Self::from_unknown_id(id)).filter(|token| token.name == name)
-    }
 }

@@ -18,10 +18,18 @@ define_methods! {
     502, Reader: ListLivePieces => LivePieces;
     503, Node: ListDeadChunks => DeadChunkPage;
     504, Reader: ListLiveChunks => LiveChunks;
+    509, Node: WaitForAllVoters => ();
 }
 
 /// The most pieces in one [`GetPieceStates`] request or one [`DeadPieces`] page.
 pub const MAX_PIECES_PER_QUERY: usize = 16_384;
+
+/// Succeeds once every voter of `group` that is not lost has logged all entries that were committed
+/// before the request. No survivor of the group then refers to data that was dead at that time.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct WaitForAllVoters {
+    pub group: GroupId,
+}
 
 /// Returns the state of each piece, in order.
 #[derive(Clone, Debug, Serialize, Deserialize)]

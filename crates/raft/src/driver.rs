@@ -192,6 +192,7 @@ impl<S: StateMachine> Driver<S> {
             leadership: watch::Sender::default(),
             agreement: Mutex::new(agreement),
             applied_index: watch::Sender::new(snapshot.position().index),
+            fully_logged_index: watch::Sender::default(),
             unapplied_bytes: AtomicUsize::new(0),
             replay_nanoseconds: 0.into(),
         });
@@ -304,6 +305,7 @@ impl<S: StateMachine> Driver<S> {
                 break;
             }
         }
+        self.publish_fully_logged_index();
     }
 
     fn is_leader(&self) -> bool {

@@ -34,6 +34,8 @@ pub(crate) struct SharedReplica<S: StateMachine> {
     pub leadership: watch::Sender<Leadership>,
     pub agreement: Mutex<Agreement>,
     pub applied_index: watch::Sender<u64>,
+    /// An index that all voters that are not lost have logged. A leader updates it while it has receivers.
+    pub fully_logged_index: watch::Sender<u64>,
     /// The size of the committed entries that wait for the applier.
     pub unapplied_bytes: AtomicUsize,
     /// The time that the entries after the last captured snapshot took to apply, in nanoseconds.
@@ -126,6 +128,22 @@ impl<S: StateMachine> Replica<S> {
         Err(RpcError::Refused(format!("the replica of group {group} on node {node} {cause}")))
     }
 
+    /// Waits, without a timeout, until every voter that is not lost has logged all entries that were
+    /// committed before this call. It is refused unless this node leads.
+    pub async fn wait_for_all_voters(&self) -> Result<(), RpcError> {
+        let mut indexes = self.0.fully_logged_index.subscribe();
+        self.wait_for_read_barrier().await?;
+        let applied_index = self.0.get_applied_index();
+        let result = indexes.wait_for(|&index| index >= applied_index).await;
+        result.map(drop).expect("the replica keeps the sender");
+        Ok(())
+    }
+
+    /// Returns whether this node is the only voter, as it is after [`Self::force_sole_voter`].
+    pub fn is_sole_voter(&self) -> bool {
+        self.0.driver.status.lock().0.voters == [self.0.host.node]
+    }
+
     /// Returns the applied state. No command is applied while the guard exists.
     pub fn read_state(&self) -> StateGuard<'_, S> {
         StateGuard::acquire(&self.0.state)
@@ -208,6 +226,13 @@ impl<S: StateMachine> Replica<S> {
     ) {
         if let Err(error) = self.require_undiverged_state() {
             return completion.complete(Err(error));
+        }
+        if S::needs_second_voter(&command) && self.is_sole_voter() {
+            return completion.complete(Err(RpcError::Refused(format!(
+                "Raft group {} was recovered from one node, and accepts writes again once a second \
+                 node with the log role has copied it",
+                self.0.group
+            ))));
         }
         let available_bytes = self.0.count_available_bytes();
         let max_entry_bytes = self.0.host.options.max_entry_bytes;

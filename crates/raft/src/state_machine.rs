@@ -33,6 +33,11 @@ pub trait StateMachine: Send + Sync + 'static {
     /// Applies a committed command. The effect must depend only on the state and the command.
     fn apply(&mut self, command: Self::Command) -> Self::Output;
 
+    /// Returns whether `command` is refused while the group has one voter, as after a recovery.
+    fn needs_second_voter(_command: &Self::Command) -> bool {
+        false
+    }
+
     /// Runs a short step of the work that [`Self::apply`] has left, and returns false if there was
     /// none. Between the steps the state can be read, so it must already show the command's effect.
     fn continue_command(&mut self) -> bool {

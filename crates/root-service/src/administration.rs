@@ -16,7 +16,6 @@ use piecelog_proto::membership::{
 use piecelog_proto::repair::ChangeStorageGroups;
 use piecelog_proto::{Epoch, Request, RpcError};
 use piecelog_rpc::Router;
-use piecelog_service::feature_level::FeatureLevels;
 
 use super::RootService;
 use super::machine::{RootCommand, RootMachine, RootOutput};
@@ -125,13 +124,7 @@ impl RootService {
             AdminChange::Settings(SetClusterSettings { settings }) => {
                 RootCommand::Membership(MembershipCommand::SetSettings(settings))
             }
-            AdminChange::Revocation(RevokeToken { name }) => {
-                let lost_token = replica.read_state().tokens.find_lost_token(&name);
-                if let Some(token) = lost_token {
-                    replica.execute_in_term(term, RootCommand::AddToken(token)).await??;
-                }
-                RootCommand::RevokeTokens { name }
-            }
+            AdminChange::Revocation(RevokeToken { name }) => RootCommand::RevokeTokens { name },
         };
         let output = replica.execute_in_term(term, command).await?;
         self.publish_map(&replica);
@@ -155,11 +148,10 @@ impl RootService {
         }
     }
 
-    /// Ends the tokens that an earlier `cluster.token` has signed, from feature level 3.
+    /// Ends the tokens that an earlier `cluster.token` has signed.
     pub(super) async fn record_token_key(&self) -> Result<(), RpcError> {
         let digest = compute_key_digest(&self.node_token);
-        let has_changed =
-            |state: &RootMachine| state.get_level() >= 3 && state.token_key_digest != Some(digest);
+        let has_changed = |state: &RootMachine| state.token_key_digest != Some(digest);
         if self.query_latest(has_changed).await? {
             let unix_ms = self.context.environment.get_unix_ms();
             self.execute_command(RootCommand::SetTokenKey { digest, unix_ms }).await?;

@@ -25,7 +25,7 @@ use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
 use piecelog_controller::storage_placement::ClusterUsage;
-use piecelog_proto::cluster::{ClusterMap, NodeHealth};
+use piecelog_proto::cluster::{ClusterMap, CounterSkip, NodeHealth};
 use piecelog_proto::control::Forwarded;
 use piecelog_proto::log::RenewLease;
 use piecelog_proto::namespace::LookupPath;
@@ -39,6 +39,7 @@ use self::controller::{Controller, announce_leader};
 use self::idle_timers::IdleTimers;
 pub use self::machine::RootMachine;
 use self::machine::{RootCommand, RootOutput};
+use self::token::TokenClaims;
 
 #[derive(Clone, Debug)]
 pub struct RootOptions {
@@ -148,14 +149,18 @@ impl RootService {
         tokio::join!(publish_maps, lead);
     }
 
-    /// With `newest_map`, the command enables format version 3.
+    /// Begins the epoch `epoch_id` with this node as the only voter, and returns its admin token.
     pub async fn force_sole_voter(
         &self,
-        newest_map: Option<Arc<ClusterMap>>,
-    ) -> Result<(), RpcError> {
-        let command =
-            newest_map.map_or(RootCommand::RecoverFromMinority, RootCommand::RecoverWithMap);
-        self.get_any_replica()?.force_sole_voter(command).await
+        map: Arc<ClusterMap>,
+        epoch_id: u64,
+        skip: CounterSkip,
+    ) -> Result<Secret, RpcError> {
+        let replica = self.get_any_replica()?;
+        replica.force_sole_voter(RootCommand::BeginEpoch { map, epoch_id, skip }).await?;
+        self.publish_map(&replica);
+        let epoch = replica.read_state().membership.map.epoch;
+        Ok(TokenClaims::new_admin(epoch).sign(&self.node_token))
     }
 
     pub fn get_applied_map(&self) -> Result<Arc<ClusterMap>, RpcError> {

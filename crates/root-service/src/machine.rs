@@ -10,7 +10,7 @@ use piecelog_legacy::{ValueKind, is_legacy_record};
 use piecelog_namespace::{
     BarrierIndexes, ChangeProgress, EntryKey, Namespace, NamespaceCommand, UndecidedFile,
 };
-use piecelog_proto::cluster::ClusterMap;
+use piecelog_proto::cluster::{ClusterEpoch, ClusterMap, CounterSkip};
 use piecelog_proto::codec::{self, DecodeError};
 use piecelog_proto::control::FoundingRecord;
 use piecelog_proto::membership::TokenInfo;
@@ -40,13 +40,20 @@ pub enum RootCommand {
     RevokeTokens {
         name: String,
     },
-    /// Skips the numbers that commands lost with the majority may have used.
+    /// Lets a replica that may lack committed commands continue alone. It adopts `map`, which is the
+    /// newest that any node has, skips all numbers that may have been used, and ends all tokens.
+    BeginEpoch {
+        map: Arc<ClusterMap>,
+        epoch_id: u64,
+        skip: CounterSkip,
+    },
+    /// The recovery of formats 1 and 2.
     RecoverFromMinority,
     /// Occurs only in logs of format 3 or earlier, and has no effect.
     #[serde(skip_serializing)]
     RecordServedVersion(IgnoredAny),
     RaiseFeatureLevel(u32),
-    /// Like `RecoverFromMinority`, but first adopts the newest map that any node has.
+    /// The recovery of format 3.
     RecoverWithMap(Arc<ClusterMap>),
     /// Records the digest of the key that signs tokens, and ends the tokens of any other key.
     SetTokenKey {
@@ -128,9 +135,26 @@ impl RootMachine {
         }
     }
 
-    fn skip_lost_commands(&mut self) {
-        Arc::make_mut(&mut self.membership.map).skip_versions(MAX_LOST_COMMAND_COUNT);
-        self.namespace.skip_changes(MAX_LOST_COMMAND_COUNT, &self.membership.map);
+    fn begin_epoch(&mut self, map: Arc<ClusterMap>, id: u64, skip: CounterSkip) {
+        let own_count = self.membership.map.epoch.recovery_count;
+        self.membership.adopt_map(map);
+        self.publish_format_version();
+        (self.tokens, self.token_key_digest) = (TokenRegistry::new(skip.unix_ms), None);
+        self.retired_tokens.clear();
+        let map = Arc::make_mut(&mut self.membership.map);
+        let recovery_count = map.epoch.recovery_count.max(own_count) + 1;
+        map.epoch = ClusterEpoch { id, recovery_count };
+        map.revoked_tokens.clear();
+        // File IDs have too few bits for `skip`. Any node that has a file of a recovery that this
+        // replica has missed also has its map, and URLs and pickles name the epoch.
+        let change_count = (recovery_count - own_count) * MAX_LOST_COMMAND_COUNT;
+        let version_count = skip.count_skipped(map.version);
+        self.skip_lost_commands(version_count, change_count);
+    }
+
+    fn skip_lost_commands(&mut self, version_count: u64, change_count: u64) {
+        Arc::make_mut(&mut self.membership.map).skip_versions(version_count);
+        self.namespace.skip_changes(change_count, &self.membership.map);
         // Storage nodes may have sealed the epochs that this replica knows.
         self.membership.update_map(|map| {
             let commands = map.nodes.keys().map(|&node| StorageCommand::Rejoin { node });
@@ -211,9 +235,9 @@ impl StateMachine for RootMachine {
                 self.membership.update_map(|map| apply_storage_commands(map, &commands)),
             ),
             RootCommand::AddToken(token) => {
-                let claims = self.tokens.add_token(token, self.feature_level)?;
+                let token = self.tokens.add_token(token, self.feature_level)?;
                 self.publish_revocations();
-                RootOutput::Claims(claims)
+                RootOutput::Claims(TokenClaims::from_token(&token, self.membership.map.epoch))
             }
             RootCommand::SetTokenKey { digest, unix_ms } => {
                 if let Some(old) = self.token_key_digest.replace(digest) {
@@ -226,15 +250,19 @@ impl StateMachine for RootMachine {
                 }
                 RootOutput::Done
             }
+            RootCommand::BeginEpoch { map, epoch_id, skip } => {
+                self.begin_epoch(map, epoch_id, skip);
+                RootOutput::Done
+            }
             RootCommand::RecoverFromMinority => {
-                self.skip_lost_commands();
+                self.skip_lost_commands(MAX_LOST_COMMAND_COUNT, MAX_LOST_COMMAND_COUNT);
                 RootOutput::Done
             }
             RootCommand::RecoverWithMap(map) => {
                 self.membership.adopt_map(map);
                 self.publish_format_version();
                 self.tokens.restore_revocations(&self.membership.map.revoked_tokens);
-                self.skip_lost_commands();
+                self.skip_lost_commands(MAX_LOST_COMMAND_COUNT, MAX_LOST_COMMAND_COUNT);
                 RootOutput::Done
             }
             RootCommand::RecordServedVersion(_) => RootOutput::Done,
@@ -252,6 +280,16 @@ impl StateMachine for RootMachine {
                 RootOutput::Done
             }
         })
+    }
+
+    /// The other commands let a recovered group grow, or are repeated after another recovery.
+    fn needs_second_voter(command: &RootCommand) -> bool {
+        matches!(
+            command,
+            RootCommand::Namespace(
+                NamespaceCommand::Change { .. } | NamespaceCommand::ChangeIf { .. }
+            )
+        )
     }
 
     fn create_snapshot(&mut self) -> SnapshotChunks {

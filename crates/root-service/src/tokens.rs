@@ -20,9 +20,9 @@ const EXPIRED_TOKEN_RETENTION_MS: u64 = 7 * 24 * 3600 * 1000;
 pub(crate) struct TokenRegistry(OrdMap<u64, TokenInfo>);
 
 impl TokenRegistry {
-    /// Starts with the token that was generated with the cluster.
+    /// Starts with the token of a formation or a recovery.
     pub(crate) fn new(created_unix_ms: u64) -> Self {
-        let TokenClaims { id, role, expires_unix_ms } = TokenClaims::FIRST_ADMIN;
+        let TokenClaims { id, role, expires_unix_ms, .. } = TokenClaims::FIRST_ADMIN;
         let name = "admin".into();
         let token =
             TokenInfo { id, name, role, created_unix_ms, expires_unix_ms, is_revoked: false };
@@ -41,22 +41,16 @@ impl TokenRegistry {
         self.0.values().filter(|token| token.is_revoked).map(|token| token.id)
     }
 
-    /// Returns the claims that the first attempt with this ID registered.
-    pub(crate) fn add_token(
-        &mut self,
-        token: TokenInfo,
-        feature_level: u32,
-    ) -> Result<TokenClaims> {
+    /// Returns the token that the first attempt with this ID registered.
+    pub(crate) fn add_token(&mut self, token: TokenInfo, feature_level: u32) -> Result<TokenInfo> {
         let (name, now_unix_ms) = (&token.name, token.created_unix_ms);
         if let Some(known) = self.0.get(&token.id) {
             require!((&known.name, known.role) == (name, token.role), "id {} is in use", token.id);
-            return Ok(known.into());
+            return Ok(known.clone());
         }
         validate_name("token name", name)?;
         require!(token.role != Role::Node, "role must be reader, writer or admin");
-        let is_valid = |known: &TokenInfo| {
-            !known.is_revoked && !TokenClaims::from(known).has_expired(now_unix_ms)
-        };
+        let is_valid = |known: &TokenInfo| !known.is_revoked && !has_expired(known, now_unix_ms);
         if self.0.values().any(|known| known.name == *name && is_valid(known)) {
             return Err(format_error!(AlreadyExists, "a token called {name:?} already exists"));
         }
@@ -75,9 +69,8 @@ impl TokenRegistry {
             self.0.len() - revoked_count < MAX_TOKEN_COUNT,
             "the limit of {MAX_TOKEN_COUNT} tokens is reached"
         );
-        let claims = TokenClaims::from(&token);
-        self.0.insert(token.id, token);
-        Ok(claims)
+        self.0.insert(token.id, token.clone());
+        Ok(token)
     }
 
     pub(crate) fn revoke_tokens(&mut self, name: &str) -> Result<()> {
@@ -89,18 +82,17 @@ impl TokenRegistry {
         Ok(())
     }
 
-    /// Returns the token that must be registered before `name` can be revoked, if any.
-    pub(crate) fn find_lost_token(&self, name: &str) -> Option<TokenInfo> {
-        let token = TokenInfo::from_unknown_name(name)?;
-        self.find_ids(|known| known.id == token.id || known.name == name)
-            .is_empty()
-            .then_some(token)
-    }
-
-    /// Revokes `ids`, including those whose creation was lost in a recovery.
+    /// Revokes `ids`, including those whose creation a recovery of format 3 has lost.
     pub(crate) fn restore_revocations(&mut self, ids: &BTreeSet<u64>) {
         for &id in ids {
-            let token = self.0.entry(id).or_insert_with(|| TokenInfo::from_unknown_id(id));
+            let token = self.0.entry(id).or_insert_with(|| TokenInfo {
+                id,
+                name: format!("unknown-{id}"),
+                role: Role::Reader,
+                created_unix_ms: 0,
+                expires_unix_ms: None,
+                is_revoked: true,
+            });
             token.is_revoked = true;
         }
     }
@@ -110,7 +102,7 @@ impl TokenRegistry {
         for id in self.find_ids(|token| token.is_revoked) {
             self.0.remove(&id);
         }
-        for id in self.find_ids(|token| !TokenClaims::from(token).has_expired(unix_ms)) {
+        for id in self.find_ids(|token| !has_expired(token, unix_ms)) {
             self.0[&id].expires_unix_ms = Some(unix_ms);
         }
     }
@@ -138,8 +130,12 @@ impl TokenRegistry {
     }
 }
 
+fn has_expired(token: &TokenInfo, now_unix_ms: u64) -> bool {
+    TokenClaims::from_token(token, Default::default()).has_expired(now_unix_ms)
+}
+
 fn is_obsolete(token: &TokenInfo, now_unix_ms: u64) -> bool {
-    TokenClaims::from(token).has_expired(now_unix_ms.saturating_sub(EXPIRED_TOKEN_RETENTION_MS))
+    has_expired(token, now_unix_ms.saturating_sub(EXPIRED_TOKEN_RETENTION_MS))
 }
 
 #[cfg(test)]
@@ -155,28 +151,18 @@ mod tests {
         TokenInfo { id, name, role, created_unix_ms, expires_unix_ms, is_revoked: false }
     }
 
-    fn check_revocations_after_clock_step(feature_level: u32) {
+    #[test]
+    fn a_clock_step_undoes_no_revocation() {
         let mut registry = TokenRegistry::new(0);
         for id in [1, 2] {
-            registry.add_token(build_token(id, 0, 30 * DAY_MS), feature_level).unwrap();
+            registry.add_token(build_token(id, 0, 30 * DAY_MS), 4).unwrap();
         }
         registry.revoke_tokens("1").unwrap();
-        registry.add_token(build_token(3, 60 * DAY_MS, 90 * DAY_MS), feature_level).unwrap();
+        registry.add_token(build_token(3, 60 * DAY_MS, 90 * DAY_MS), 4).unwrap();
         assert!(registry.list_revoked_ids().eq([1]), "the revocation is lost");
         registry.revoke_tokens("2").unwrap();
         assert_eq!(registry.list_tokens(DAY_MS).len(), 4);
         assert_eq!(registry.list_tokens(60 * DAY_MS).len(), 2);
-    }
-
-    #[test]
-    fn a_clock_step_undoes_no_revocation() {
-        check_revocations_after_clock_step(3);
-    }
-
-    #[test]
-    #[should_panic = "the revocation is lost"]
-    fn a_clock_step_undoes_no_revocation_at_level_2() {
-        check_revocations_after_clock_step(2);
     }
 
     #[test]

@@ -114,6 +114,11 @@ impl ClusterRouter {
         })
     }
 
+    /// Returns the ID by which URLs and pickles name the cluster in its current epoch.
+    pub fn get_public_id(&self) -> piecelog_proto::ClusterId {
+        self.get_map().epoch.get_public_id(self.pool().get_access().cluster_id)
+    }
+
     /// Returns the lease timeout by which a client renews. Called regularly, it refreshes the map
     /// at least twice per timeout, which is also how a writing client finds new storage groups.
     pub fn poll_lease_timeout(&self) -> Duration {

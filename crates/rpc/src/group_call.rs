@@ -198,7 +198,10 @@ impl<R: Request> GroupCall<'_, R> {
                 }
                 RpcError::NotLeader { .. } | RpcError::Refused(_) | RpcError::Overloaded => {}
             }
-            last_error = Some(error);
+            // The refusal of a running member says more than the absence of another.
+            if last_error.is_none() || self.router.get_map().is_node_up(node) {
+                last_error = Some(error);
+            }
         }
     }
 

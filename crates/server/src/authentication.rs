@@ -6,10 +6,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use piecelog_proto::membership::{ListConnectedTokens, TokenInfo};
 use piecelog_proto::{FORMAT_VERSION, Result, Role, RpcError, format_error};
 use piecelog_root_service::token::{TokenClaims, is_node_token};
-use piecelog_rpc::{Authenticator, Grant, Router, Secret};
+use piecelog_rpc::{Authenticator, Grant, Secret};
 use piecelog_service::NodeContext;
 
 const EXPIRY_CHECK_INTERVAL: Duration = Duration::from_secs(1);
@@ -26,16 +25,6 @@ impl TokenAuthenticator {
         Arc::new(Self { context, node_token, grants: Mutex::default() })
     }
 
-    pub(crate) fn register(self: &Arc<Self>, router: &mut Router) {
-        router.add_handler(self, |authenticator, ListConnectedTokens, _, responder| {
-            let describe_token = |&TokenClaims { id, role, expires_unix_ms }: &TokenClaims| {
-                TokenInfo { role, expires_unix_ms, ..TokenInfo::from_unknown_id(id) }
-            };
-            let tokens = authenticator.grants.lock().keys().map(describe_token).collect();
-            responder.respond(Ok(tokens));
-        });
-    }
-
     pub(crate) async fn run_revocations(&self) -> Infallible {
         let mut maps = self.context.cluster_router.subscribe_map();
         loop {
@@ -47,7 +36,14 @@ impl TokenAuthenticator {
     }
 
     fn check_claims(&self, claims: &TokenClaims) -> Result<()> {
-        if self.context.cluster_router.get_map().revoked_tokens.contains(&claims.id) {
+        let map = self.context.cluster_router.get_map();
+        if !claims.is_valid_in(map.epoch) {
+            Err(format_error!(
+                PermissionDenied,
+                "the token has ended, because `node recover` has rebuilt the root group or the \
+                 cluster was formed again; an admin must create a new one"
+            ))
+        } else if map.revoked_tokens.contains(&claims.id) {
             Err(format_error!(PermissionDenied, "the token was revoked"))
         } else if claims.has_expired(self.context.environment.get_unix_ms()) {
             Err(format_error!(PermissionDenied, "the token has expired"))
@@ -68,6 +64,10 @@ impl Authenticator for TokenAuthenticator {
         // Until then, the node's map may lack any number of revocations.
         if !self.context.cluster_router.get_map().nodes.contains_key(&self.context.node_id) {
             return Err(RpcError::Refused("the node has not joined the cluster yet".into()));
+        }
+        if claims.epoch.recovery_count > self.context.cluster_router.get_map().epoch.recovery_count
+        {
+            return Err(RpcError::Refused("the node does not know the token's epoch".into()));
         }
         self.check_claims(&claims)?;
         Ok(self.grants.lock().entry(claims).or_insert_with(|| Grant::new(claims.role)).clone())

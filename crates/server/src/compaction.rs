@@ -41,6 +41,7 @@ mod tests {
                 failure_domain: String::new(),
                 is_up: id % 2 == 0,
                 state: NodeState::Active,
+                health: Default::default(),
             };
             (NodeId(id), info)
         };

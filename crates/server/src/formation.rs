@@ -265,6 +265,7 @@ impl Formation {
         require!(are_distinct(&names), "the names {names:?} of the seeds must be distinct");
         validate_role_counts(map.nodes.values().map(|info| info.roles))?;
         map.formation_id = generate_id(&self.context.environment);
+        map.epoch.id = map.formation_id;
         map.settings = settings.to_cluster_settings();
         map.raft_groups = place_initial_groups(&map, settings.log_group_count);
         let commands = plan_storage_commands(&map, &BTreeSet::new(), &ClusterUsage::new());

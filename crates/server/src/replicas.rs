@@ -237,7 +237,8 @@ impl ReplicaManager {
         let replica = self.host.open_group(GroupId::ROOT, origin, move || state.clone()).await?;
         self.root_service.set_replica(Some(replica.clone()));
         let root_duties = self.root_service.clone().run_replica(replica.clone());
-        Ok(vec![self.context.environment.spawn(root_duties), self.spawn_leader_duties(replica)])
+        let environment = &self.context.environment;
+        Ok(vec![environment.spawn(root_duties), environment.spawn(self.run_leader_duties(replica))])
     }
 
     async fn open_log_replica(&self, group: GroupId, origin: GroupOrigin) -> io::Result<Vec<Task>> {
@@ -246,16 +247,25 @@ impl ReplicaManager {
         let replica = self.host.open_group(group, origin, create_state).await?;
         self.log_replicas.lock().insert(group, replica.clone());
         self.log_service.attach_replica(group, replica.clone());
-        Ok(vec![self.spawn_leader_duties(replica)])
+        let (environment, duties) =
+            (self.context.environment.clone(), self.run_leader_duties(replica.clone()));
+        // The duties add the second voter, with which writes resume.
+        Ok(vec![self.context.environment.spawn(async move {
+            recovery::repeat_recovery(&environment, &replica).await;
+            duties.await;
+        })])
     }
 
-    fn spawn_leader_duties<S: StateMachine>(&self, replica: Replica<S>) -> Task {
+    fn run_leader_duties<S: StateMachine>(
+        &self,
+        replica: Replica<S>,
+    ) -> impl Future<Output = ()> + use<S> {
         let duties = LeaderDuties {
             context: self.context.clone(),
             replica,
             leader_return_delay: self.options.root.leader_return_delay,
         };
-        self.context.environment.spawn(duties.run(self.is_stopping.subscribe()))
+        duties.run(self.is_stopping.subscribe())
     }
 
     /// Returns whether the root group confirms that this node is no host of `group`, and a host has

@@ -144,7 +144,6 @@ impl Services {
 
     pub(crate) fn create_router(self: &Arc<Self>) -> Router {
         let mut router = Router::new(self.context.environment.clone());
-        self.authenticator.register(&mut router);
         router.add_handler(self, |services, ListDisks, _, responder| {
             responder.respond(Ok(services.list_disks()))
         });

@@ -5,6 +5,7 @@
 //! disk has joined the store, after a gap in a death queue, and rarely as a backstop.
 
 mod chunks;
+mod deletion_gate;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -148,10 +149,11 @@ impl Reclaimer {
         let request = ListDeadPieces { group: self.log_group, cursors };
         let pages = self.node.cluster_router.call_member(replica, &request, QUERY_TIMEOUT).await?;
         let has_more = pages.iter().any(|page| page.pieces.len() >= MAX_PIECES_PER_QUERY);
+        let create_id = |&(lease, sequence)| PieceId { group: request.group, lease, sequence };
+        let pieces = Vec::from_iter(pages.iter().flat_map(|page| &page.pieces).map(create_id));
+        self.death_count += pieces.len();
+        self.delete_pieces(pieces).await;
         for ((storage_group, _), page) in request.cursors.into_iter().zip(pages) {
-            self.death_count += page.pieces.len();
-            let create_id = |(lease, sequence)| PieceId { group: request.group, lease, sequence };
-            self.delete_pieces(page.pieces.into_iter().map(create_id).collect()).await;
             self.death_cursors.insert(storage_group, page.next_cursor);
             if page.has_gap {
                 self.begin_scan(storage_group);
@@ -182,6 +184,9 @@ impl Reclaimer {
     }
 
     async fn delete_pieces(&self, pieces: Vec<PieceId>) {
+        if !pieces.is_empty() {
+            deletion_gate::wait_until_deletable(&self.node, self.log_group).await;
+        }
         for pieces in pieces.chunks(DELETES_PER_STEP) {
             self.node.store.delete_pieces(pieces.iter().copied());
             tokio::task::yield_now().await;

@@ -1,7 +1,7 @@
 //! `node`: runs one node, or changes its membership.
 
-mod drain;
 pub mod directories;
+mod drain;
 mod recover;
 mod run;
 

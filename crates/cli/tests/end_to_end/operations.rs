@@ -154,7 +154,13 @@ fn the_cluster_recovers_from_the_loss_of_two_disks() {
     (1..3).for_each(|index| cluster.wipe_node(index).unwrap());
     (1..3).for_each(|index| assert!(cluster.start_node(index).unwrap()));
     let [second, third] = [1, 2].map(|index| &cluster.nodes()[index].name);
-    cluster.cli.run(&format!("node recover --lost {second} --lost {third} --accept-data-loss"));
+    let old_token = cluster.load_access().token;
+    let token =
+        cluster.cli.run(&format!("node recover --lost {second} --lost {third} --accept-data-loss"));
+    cluster.cli.assert_failure("ls /", 1, "the token has ended");
+    let path = cluster.get_client_config_path();
+    fs::write(&path, fs::read_to_string(&path).unwrap().replace(old_token.as_str(), &token))
+        .unwrap();
     wait_until_healthy(&cluster);
     cluster.cli.run("fsck");
     cluster.kill_node(0).unwrap();

@@ -21,6 +21,9 @@ pub struct Client(Arc<Shared>);
 
 struct Shared {
     access: ClusterAccess,
+    /// Both IDs are those of the first connection.
+    formation_id: u64,
+    public_id: ClusterId,
     options: ClientOptions,
     is_interrupted: InterruptCheck,
     connection: ProcessLocal<Connection>,
@@ -91,12 +94,24 @@ impl Client {
         is_interrupted: InterruptCheck,
         connection: Connection,
     ) -> Self {
+        let router = connection.client.router();
+        let (formation_id, public_id) = (router.get_map().formation_id, router.get_public_id());
         let (connection, is_closed) = (ProcessLocal::new(connection), AtomicBool::new(false));
-        Self(Arc::new(Shared { access, options, is_interrupted, connection, is_closed }))
+        Self(Arc::new(Shared {
+            access,
+            formation_id,
+            public_id,
+            options,
+            is_interrupted,
+            connection,
+            is_closed,
+        }))
     }
 
+    /// Returns the ID that scopes file IDs. A new formation or a recovery of the root group changes it.
     pub fn get_cluster_id(&self) -> ClusterId {
-        self.0.access.cluster_id
+        let connection = self.0.connection.get_own();
+        connection.map_or(self.0.public_id, |connection| connection.client.router().get_public_id())
     }
 
     forward_methods! { Client:
@@ -179,7 +194,7 @@ impl Client {
     }
 
     fn get_connection(&self) -> Result<&Connection> {
-        let Shared { access, options, is_interrupted, connection, is_closed } = &*self.0;
+        let Shared { access, options, is_interrupted, connection, is_closed, .. } = &*self.0;
         connection.get_or_replace(|inherited| {
             let observations = clone_inherited_observations(&inherited.client);
             // The parent may have adopted other seeds and credentials, but never another cluster.
@@ -193,6 +208,12 @@ impl Client {
                 }
                 Some(result) => result?,
             };
+            if connection.client.router().get_map().formation_id != self.0.formation_id {
+                return Err(format_error!(
+                    InvalidArgument,
+                    "the cluster was formed again since this client connected"
+                ));
+            }
             connection.client.set_observations(observations);
             if is_closed.load(Ordering::Relaxed) {
                 connection.executor.run_to_completion(connection.client.close());

@@ -1,6 +1,7 @@
 //! A replica that continues alone reuses no version number of the commits that it lacks.
 
 use piecelog_history::{Command, LogState};
+use piecelog_proto::cluster::CounterSkip;
 use piecelog_proto::log::{Change, VersionSelector};
 use piecelog_proto::publication::{DiffVersions, ListVersions};
 use piecelog_proto::{ByteRange, ErrorKind, Version};
@@ -10,7 +11,11 @@ use crate::harness::*;
 const RANGE: ByteRange = ByteRange { start: 0, end: 100 };
 
 fn recover_replica(harness: &mut Harness) {
-    harness.apply(Command::RecoverFromMinority).unwrap();
+    begin_epoch(harness, Command::RecoverFromMinority);
+}
+
+fn begin_epoch(harness: &mut Harness, command: Command) {
+    harness.apply(command).unwrap();
     let mut restored = LogState::new(GROUP, harness.state.options().clone());
     harness.state.create_snapshot().for_each(|chunk| restored.restore_chunk(&chunk).unwrap());
     restored.validate_snapshot().unwrap();
@@ -50,4 +55,18 @@ fn recovery_skips_the_lost_versions_and_retains_the_others() {
     assert_eq!(list_versions(&harness, None), [latest.0]);
     assert_eq!(harness.resolve_range(FILE, latest, RANGE).unwrap().pieces, expected_pieces);
     assert_eq!(harness.state.get_status().live_piece_count, 1);
+}
+
+#[test]
+fn a_repeated_recovery_of_the_same_state_reuses_no_number() {
+    let [first, second] = [1_800_000_000_000, 1_800_000_000_001].map(|unix_ms| {
+        let mut harness = Harness::default();
+        harness.write_range(0, 10);
+        begin_epoch(&mut harness, Command::BeginEpoch(CounterSkip { unix_ms, random: 7 }));
+        harness.write_range(0, 10);
+        let latest = Version(list_versions(&harness, None)[0]);
+        let piece = harness.resolve_range(FILE, latest, RANGE).unwrap().pieces[0].id;
+        [latest.0, piece.lease.0, harness.fence_count]
+    });
+    assert_eq!(first.map(|number| number + 1000), second);
 }

@@ -106,6 +106,7 @@ impl ClusterMap {
         let Self {
             version,
             formation_id,
+            epoch,
             format_version,
             settings,
             nodes,
@@ -127,6 +128,7 @@ impl ClusterMap {
         }
         self.version = *version;
         self.formation_id = *formation_id;
+        self.epoch = *epoch;
         self.format_version = *format_version;
         self.settings = *settings;
         self.raft_groups.clone_from(raft_groups);

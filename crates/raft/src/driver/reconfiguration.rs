@@ -156,6 +156,20 @@ impl<S: StateMachine> Driver<S> {
         Ok(term)
     }
 
+    /// Lets `Replica::wait_for_all_voters` continue.
+    pub(super) fn publish_fully_logged_index(&self) {
+        let sender = &self.replica.fully_logged_index;
+        if sender.receiver_count() == 0 || !self.is_leader() {
+            return;
+        }
+        let voters = self.membership.list_voters().into_iter();
+        let indexes = voters
+            .filter(|&voter| !self.host.is_lost(voter))
+            .map(|voter| self.node.raft.prs().get(voter.0).map_or(0, |progress| progress.matched));
+        let index = indexes.min().unwrap_or(0);
+        sender.send_if_modified(|published| std::mem::replace(published, index) != index);
+    }
+
     pub(super) fn apply_membership_command(&mut self, command: MembershipCommand) {
         for change in self.membership.expand_command(command) {
             tracing::info!(group = %self.replica.group, ?change, "changing the membership");

@@ -124,7 +124,7 @@ impl<S: StateMachine> LeaderDuties<S> {
             let endpoint = self.context.cluster_router.get_endpoint(voter);
             let request = WaitForReplicas { map_version };
             self.context.call_node(&endpoint.ok_or(RpcError::StaleMap)?, &request).await?;
-            // A recovered group commits on one disk, so its second voter must not wait for the third.
+            // A recovered group refuses writes, so its second voter must not wait for the third.
             if let (0, &[sole_voter]) = (index, &current_voters[..]) {
                 self.replica.change_voters(term, vec![sole_voter, voter]).await?;
             }

@@ -5,20 +5,27 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::future::join_all;
 use piecelog_history::Command;
-use piecelog_proto::cluster::ClusterMap;
-use piecelog_proto::membership::{GetFormatVersion, RecoverGroups};
-use piecelog_proto::{GroupId, NodeId, RpcError, require};
+use piecelog_log_service::LogMachine;
+use piecelog_proto::cluster::{ClusterMap, CounterSkip};
+use piecelog_proto::membership::{RecoverGroups, RecoveredGroups};
+use piecelog_proto::{GroupId, RpcError};
+use piecelog_raft::Replica;
+use piecelog_runtime::Environment;
 
 use super::ReplicaManager;
+use crate::provisioning::generate_id;
+
+const RETRY_DELAY: Duration = Duration::from_millis(50);
 
 impl ReplicaManager {
     pub(super) async fn recover_groups(
         self: Arc<Self>,
         request: RecoverGroups,
-    ) -> Result<Vec<GroupId>, RpcError> {
+    ) -> Result<RecoveredGroups, RpcError> {
         let map = self.context.cluster_router.fetch_newest_map().await;
         let checks = request.lost_nodes.iter().map(|&node| self.context.require_unreachable(node));
         join_all(checks).await.into_iter().collect::<Result<(), _>>()?;
@@ -30,76 +37,59 @@ impl ReplicaManager {
             self.host.list_replica_statuses().into_iter().flat_map(|replica| replica.voters);
         lost_nodes.extend(voters.filter(|voter| !map.nodes.contains_key(voter)));
 
-        let (mut recovered_groups, assigned_groups) = (Vec::new(), self.list_assigned_groups(&map));
+        let (mut result, assigned_groups) =
+            (RecoveredGroups::default(), self.list_assigned_groups(&map));
         for replica in self.host.list_replica_statuses() {
             let group = replica.group;
-            if !assigned_groups.contains(&group) {
+            if !assigned_groups.contains(&group) || request.is_root != (group == GroupId::ROOT) {
                 continue;
             }
             // With one voter, an earlier attempt of the request has recovered the group.
             if replica.voters == [self.context.node_id] {
-                recovered_groups.push(group);
+                result.groups.push(group);
             } else if self
                 .host
                 .is_chosen_survivor(group, &map.raft_groups[&group], &lost_nodes)
                 .await?
             {
-                self.force_sole_voter(&map, group, &lost_nodes).await?;
-                recovered_groups.push(group);
+                result.admin_token = self.force_sole_voter(&map, group).await?;
+                result.groups.push(group);
             }
         }
-        Ok(recovered_groups)
+        Ok(result)
     }
 
-    /// Returns whether the root group continues from `map`, which needs format version 3. Before
-    /// that version, it does so only if the survivor's own map would undo moves or revocations.
-    async fn should_adopt_map(
-        &self,
-        map: &ClusterMap,
-        lost_nodes: &BTreeSet<NodeId>,
-    ) -> Result<bool, RpcError> {
-        if map.has_format_version(3) {
-            return Ok(true);
-        }
-        let own_map = self.root_service.get_applied_map()?;
-        let list_members = |map: &ClusterMap| {
-            let groups = map.storage_groups.iter();
-            Vec::from_iter(groups.map(|(&id, group)| (id, group.current.members.clone())))
-        };
-        let list_endpoints =
-            |map: &ClusterMap| Vec::from_iter(map.nodes.keys().map(|&node| map.get_endpoint(node)));
-        if list_endpoints(map) == list_endpoints(&own_map)
-            && map.raft_groups == own_map.raft_groups
-            && list_members(map) == list_members(&own_map)
-            && map.revoked_tokens == own_map.revoked_tokens
-        {
-            return Ok(false);
-        }
-        for node in map.list_member_nodes().filter(|node| !lost_nodes.contains(node)) {
-            let endpoint = map.get_endpoint(node).expect("a member is in the map");
-            let supported = self.context.call_node(&endpoint, &GetFormatVersion).await;
-            require!(
-                supported.is_ok_and(|version| version >= 3),
-                "the survivor has missed changes of the cluster map, and restoring them needs \
-                 format version 3: upgrade and start node {:?}, or name it as lost",
-                map.nodes[&node].name
-            );
-        }
-        Ok(true)
-    }
-
+    /// Returns the new admin token if `group` is the root group.
     async fn force_sole_voter(
         &self,
         map: &Arc<ClusterMap>,
         group: GroupId,
-        lost_nodes: &BTreeSet<NodeId>,
-    ) -> Result<(), RpcError> {
+    ) -> Result<Option<String>, RpcError> {
         tracing::warn!(%group, "continuing as the only voter, which may discard commits");
+        let environment = &self.context.environment;
+        let skip = generate_skip(environment);
         if group == GroupId::ROOT {
-            let newest_map = self.should_adopt_map(map, lost_nodes).await?.then(|| map.clone());
-            return self.root_service.force_sole_voter(newest_map).await;
+            let epoch_id = generate_id(environment);
+            let token = self.root_service.force_sole_voter(map.clone(), epoch_id, skip).await?;
+            return Ok(Some(token.as_str().into()));
         }
         let replica = self.log_replicas.lock().get(&group).cloned();
-        replica.ok_or(RpcError::StaleMap)?.force_sole_voter(Command::RecoverFromMinority).await
+        replica.ok_or(RpcError::StaleMap)?.force_sole_voter(Command::BeginEpoch(skip)).await?;
+        Ok(None)
     }
+}
+
+/// Begins another epoch in a replica that starts as the only voter. It needs no peer to lead, so
+/// nothing shows whether its disk was restored after the group had grown and accepted writes.
+pub(super) async fn repeat_recovery(environment: &Environment, replica: &Replica<LogMachine>) {
+    while replica.is_sole_voter() {
+        if replica.execute(Command::BeginEpoch(generate_skip(environment))).await.is_ok() {
+            return;
+        }
+        tokio::time::sleep(RETRY_DELAY).await;
+    }
+}
+
+fn generate_skip(environment: &Environment) -> CounterSkip {
+    CounterSkip { unix_ms: environment.get_unix_ms(), random: environment.generate_random() }
 }

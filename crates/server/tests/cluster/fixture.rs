@@ -207,6 +207,15 @@ impl TestCluster {
         .await;
     }
 
+    /// Runs `node recover`, keeps any new admin token, and returns the rebuilt groups.
+    pub async fn recover_groups(&mut self, client: &Client, lost_nodes: &[String]) -> Vec<GroupId> {
+        let recovery = piecelog_admin::recover_groups(client, lost_nodes).await.unwrap();
+        if let Some(token) = recovery.admin_token {
+            self.configs.client.token = token;
+        }
+        recovery.groups
+    }
+
     pub async fn connect_client(&self) -> Client {
         self.connect_with(self.configs.client.clone()).await.unwrap()
     }

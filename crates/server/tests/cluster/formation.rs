@@ -4,7 +4,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use bytes::Bytes;
-use piecelog_admin::verify_path;
+use piecelog_admin::verify_raft_files;
 use piecelog_proto::checksum::compute_checksum;
 use piecelog_proto::{ErrorKind, FORMAT_VERSION};
 use piecelog_runtime::{FileSystem, OpenMode};
@@ -171,7 +171,7 @@ fn the_identity_of_another_node_is_replaced_by_fsck_and_refused_at_a_start() {
     run_cluster(3, async |cluster, client| {
         let (foreign, own) = (read_identity(cluster, 0).await, read_identity(cluster, 1).await);
         write_identity(cluster, 1, foreign.clone()).await;
-        assert!(!verify_path(client, "/", drop).await.unwrap().is_success());
+        assert!(!verify_raft_files(client).await.damaged_paths.is_empty());
         assert_eq!(read_identity(cluster, 1).await, own);
 
         write_identity(cluster, 1, foreign).await;

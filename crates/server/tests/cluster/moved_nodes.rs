@@ -231,7 +231,7 @@ fn a_recovery_finds_a_survivor_at_a_new_address() {
         let lost_nodes = [1, 2].map(|index| cluster.configs.nodes[index].name.clone());
         let client = cluster.connect_client().await;
         assert!(collect_cluster_status(&client).await.nodes[0].is_up);
-        assert_eq!(piecelog_admin::recover_groups(&client, &lost_nodes).await.unwrap().len(), 9);
+        assert_eq!(cluster.recover_groups(&client, &lost_nodes).await.len(), 9);
     });
 }
 

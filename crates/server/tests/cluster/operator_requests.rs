@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use piecelog_admin::{
-    create_token, fetch_settings, find_node, find_node_with_name, list_tokens, recover_groups,
-    revoke_token, update_settings,
+    create_token, fetch_settings, find_node, find_node_with_name, list_tokens, revoke_token,
+    update_settings,
 };
 use piecelog_proto::cluster::NodeRoles;
 use piecelog_proto::membership::{AdminChange, ApplyAdminChange, NodeChange, RevokeToken};
@@ -22,7 +22,7 @@ async fn recover_from_first_node(cluster: &mut TestCluster) {
     (1..3).for_each(|index| cluster.wipe_node(index));
     cluster.start_nodes(0..3).await;
     let names = [1, 2].map(|index| cluster.configs.nodes[index].name.clone());
-    recover_groups(&cluster.connect_client().await, &names).await.unwrap();
+    cluster.recover_groups(&cluster.connect_client().await, &names).await;
 }
 
 #[test]
@@ -205,7 +205,7 @@ fn a_recovery_does_not_count_on_a_voter_that_was_removed() {
         cluster.start_nodes([0]).await;
         let names = [2, added_index].map(|index| cluster.configs.nodes[index].name.clone());
         let client = cluster.connect_client().await;
-        recover_groups(&client, &names).await.unwrap();
-        client.stat("/file").await.unwrap();
+        cluster.recover_groups(&client, &names).await;
+        cluster.connect_client().await.stat("/file").await.unwrap();
     });
 }

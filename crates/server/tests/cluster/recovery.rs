@@ -2,37 +2,28 @@
 
 use std::time::Duration;
 
-use piecelog_admin::{list_tokens, revoke_token};
+use piecelog_admin::list_tokens;
 use piecelog_client::Client;
 use piecelog_proto::cluster::NodeRoles;
-use piecelog_proto::membership::{NodeChange, RecoverGroups};
-use piecelog_proto::{ErrorKind, GroupId, NodeId, Role, RpcError};
-use piecelog_rpc::ClusterAccess;
-use tokio::time::{Instant, sleep};
+use piecelog_proto::{ErrorKind, Role};
+use tokio::time::sleep;
 
 use crate::fixture::{
-    TestCluster, change_node, create_spec, read_text, run_cluster, run_unstarted,
+    TestCluster, create_spec, read_text, run_cluster, run_unstarted, wait_until_resolved,
 };
 use crate::log_service::create_tag;
 use crate::namespace::wait_for_history_count;
 use crate::security::create_access;
 
-async fn recover_groups(
-    cluster: &TestCluster,
-    client: &Client,
-    index: usize,
-    lost_nodes: &[NodeId],
-) -> Result<Vec<GroupId>, RpcError> {
-    let endpoint = cluster.get_map().get_endpoint(cluster.get_node_id(index)).unwrap();
-    let request = RecoverGroups { lost_nodes: lost_nodes.to_vec() };
-    client.router().pool().call(&endpoint, &request, Instant::now() + Duration::from_secs(30)).await
+fn list_node_ids(cluster: &TestCluster, indexes: &[usize]) -> Vec<String> {
+    indexes.iter().map(|&index| cluster.get_node_id(index).to_string()).collect()
 }
 
 #[test]
 fn an_outdated_survivor_loses_only_what_it_missed_and_reuses_no_id() {
     run_cluster(3, async |cluster, client| {
-        let lost_nodes = [1, 2].map(|index| cluster.get_node_id(index));
-        let refusal = recover_groups(cluster, client, 0, &lost_nodes).await.unwrap_err();
+        let lost_nodes = list_node_ids(cluster, &[1, 2]);
+        let refusal = piecelog_admin::recover_groups(client, &lost_nodes).await.unwrap_err();
         assert!(refusal.to_string().contains("is not lost"), "{refusal}");
         let old_handle = client.open("/sentinel").await.unwrap();
         cluster.cut_power(0);
@@ -47,16 +38,16 @@ fn an_outdated_survivor_loses_only_what_it_missed_and_reuses_no_id() {
         cluster.start_nodes(0..3).await;
 
         let client = cluster.connect_client().await;
-        assert_eq!(recover_groups(cluster, &client, 0, &lost_nodes).await.unwrap().len(), 9);
-        cluster
-            .wait_for_map(|map| lost_nodes.iter().all(|node| !map.nodes.contains_key(node)))
-            .await;
+        assert_eq!(cluster.recover_groups(&client, &lost_nodes).await.len(), 9);
+        cluster.wait_for_map(|map| map.nodes.len() == 3).await;
         cluster.wait_until_ready().await;
+        let client = cluster.connect_client().await;
         assert_eq!(client.lookup("/missed").await.unwrap_err().kind, ErrorKind::NotFound);
         let file = client.create("/new", false).await.unwrap();
         assert!(!missed_keys.contains(&file.key()));
         wait_for_history_count(cluster, &client, 2).await;
-        assert!(old_handle.append("stale".into()).await.is_err());
+        let old_handle = client.attach_file(old_handle.key(), 0);
+        assert_eq!(old_handle.append("stale".into()).await.unwrap_err().kind, ErrorKind::Fenced);
         cluster.cut_power(0);
     });
 }
@@ -76,15 +67,10 @@ fn each_group_is_recovered_by_its_own_survivor() {
                     .unwrap();
             }
             sleep(Duration::from_secs(1)).await;
-            let lost_nodes = [0, second_index].map(|index| cluster.get_node_id(index));
+            let lost_nodes = list_node_ids(cluster, &[0, second_index]);
             [0, second_index].into_iter().for_each(|index| cluster.wipe_node(index));
             sleep(Duration::from_secs(30)).await;
-            for index in (1..5).filter(|&index| index != second_index) {
-                recover_groups(cluster, client, index, &lost_nodes).await.unwrap();
-            }
-            for node in lost_nodes {
-                change_node(client, node, NodeChange::DeclareLost).await.unwrap();
-            }
+            cluster.recover_groups(client, &lost_nodes).await;
             cluster.wait_for_map(|map| map.nodes.len() == 3).await;
             let client = cluster.connect_client().await;
             for path in paths {
@@ -94,9 +80,7 @@ fn each_group_is_recovered_by_its_own_survivor() {
     }
 }
 
-/// A known bug: the inputs of an image are reclaimed although an absent member knows only them.
 #[test]
-#[should_panic(expected = "the tagged version is unreadable")]
 fn a_survivor_keeps_a_tag_that_was_compacted_in_its_absence() {
     let mut spec = create_spec(6);
     for (index, node) in spec.nodes.iter_mut().enumerate() {
@@ -115,6 +99,7 @@ fn a_survivor_keeps_a_tag_that_was_compacted_in_its_absence() {
         let hosts = cluster.get_map().raft_groups[&file.key().group].clone();
         let find_index = |&host| (0..6).find(|&index| cluster.get_node_id(index) == host).unwrap();
         let indexes = Vec::from_iter(hosts.iter().map(find_index));
+        let lost_nodes = list_node_ids(cluster, &indexes[1..]);
         cluster.cut_power(indexes[0]);
         for _ in 0..20 {
             file.read(0, 1_000_000).await.unwrap();
@@ -123,59 +108,117 @@ fn a_survivor_keeps_a_tag_that_was_compacted_in_its_absence() {
         indexes[1..].iter().for_each(|&index| cluster.wipe_node(index));
         cluster.start_nodes(indexes.clone()).await;
         let client = cluster.connect_client().await;
-        recover_groups(cluster, &client, indexes[0], &hosts[1..]).await.unwrap();
+        cluster.recover_groups(&client, &lost_nodes).await;
+        let client = cluster.connect_client().await;
         let snapshot = client.pin("/grid@step").await.unwrap();
-        snapshot.read(0, 1_000_000).await.expect("the tagged version is unreadable");
+        let data = snapshot.read(0, 1_000_000).await.expect("the tagged version is unreadable");
+        assert!(data == vec![1; 1_000_000]);
     });
 }
 
-/// Returns a new client, and the access of a token whose creation the survivor has missed.
-async fn lose_token(cluster: &mut TestCluster, client: &Client) -> (Client, ClusterAccess) {
-    let lost_nodes = [1, 2].map(|index| cluster.get_node_id(index));
-    cluster.cut_power(0);
-    let access = create_access(cluster, client, "job", Role::Writer, None).await.unwrap();
-    (1..3).for_each(|index| cluster.wipe_node(index));
-    cluster.start_nodes(0..3).await;
-    let client = cluster.connect_client().await;
-    recover_groups(cluster, &client, 0, &lost_nodes).await.unwrap();
-    cluster.wait_for_map(|map| lost_nodes.iter().all(|node| !map.nodes.contains_key(node))).await;
-    cluster.wait_until_ready().await;
-    (client, access)
-}
-
 #[test]
-fn a_token_whose_creation_was_lost_can_be_listed_and_revoked_once_it_is_used() {
+fn dead_data_is_kept_for_an_absent_voter_until_space_is_short() {
+    const LENGTH: usize = 96 << 20;
     run_cluster(3, async |cluster, client| {
-        let (admin, access) = lose_token(cluster, client).await;
-        let job = cluster.connect_with(access).await.unwrap();
-        job.create("/first", false).await.unwrap();
-        let tokens = list_tokens(&admin).await.unwrap();
-        assert_eq!(
-            Vec::from_iter(tokens.iter().map(|token| token.role)),
-            [Role::Writer, Role::Admin]
-        );
-        let mistyped_name = format!("unknown-{}", tokens[0].id / 10);
-        let result = revoke_token(&admin, mistyped_name).await;
-        assert_eq!(result.map_err(|error| error.kind), Err(ErrorKind::NotFound));
-        for _ in 0..2 {
-            revoke_token(&admin, tokens[0].name.clone()).await.unwrap();
+        let measure_bytes = |cluster: &TestCluster| -> u64 {
+            cluster.get_node(1).measure_usage().unwrap().group_bytes.values().sum()
+        };
+        for is_space_short in [false, true] {
+            let file = client.create("/large", false).await.unwrap();
+            file.append(vec![1; LENGTH].into()).await.unwrap();
+            sleep(Duration::from_secs(5)).await;
+            cluster.cut_power(0);
+            client.remove("/large").await.unwrap();
+            sleep(Duration::from_secs(60)).await;
+            assert!(measure_bytes(cluster) >= LENGTH as u64);
+            let disk = cluster.machines[1].disk().clone();
+            if is_space_short {
+                let capacity_bytes = disk.count_used_bytes();
+                disk.update_faults(|faults| faults.capacity_bytes = capacity_bytes);
+            } else {
+                cluster.start_nodes([0]).await;
+            }
+            wait_until_resolved(async || {
+                let usage = cluster.get_node(1).measure_usage();
+                (measure_bytes(cluster) >= 1 << 20).then(|| format!("dead data remains: {usage:?}"))
+            })
+            .await;
+            disk.update_faults(|faults| faults.capacity_bytes = 1 << 40);
         }
-        sleep(Duration::from_secs(2)).await;
-        let error = job.create("/second", false).await.err().unwrap();
-        assert_eq!(error.kind, ErrorKind::PermissionDenied);
-        let tokens = list_tokens(&admin).await.unwrap();
-        assert_eq!(Vec::from_iter(tokens.iter().map(|token| token.is_revoked)), [true, false]);
     });
 }
 
-/// A known bug: no node knows of the token before it connects, and each accepts its signature.
+/// Wipes the nodes 1 and 2, recovers from node 0, and returns a client with the new admin token.
+async fn recover_from_first_node(cluster: &mut TestCluster) -> Client {
+    let names = [1, 2].map(|index| cluster.configs.nodes[index].name.clone());
+    (1..3).for_each(|index| cluster.wipe_node(index));
+    cluster.start_nodes([0]).await;
+    cluster.recover_groups(&cluster.connect_client().await, &names).await;
+    cluster.connect_client().await
+}
+
 #[test]
-#[should_panic(expected = "an unlisted token is accepted")]
 fn a_token_whose_creation_was_lost_is_listed_or_refused() {
     run_cluster(3, async |cluster, client| {
-        let (admin, access) = lose_token(cluster, client).await;
-        let is_listed = list_tokens(&admin).await.unwrap().len() == 2;
-        let is_refused = cluster.connect_with(access).await.is_err();
-        assert!(is_listed || is_refused, "an unlisted token is accepted");
+        let known = create_access(cluster, client, "old", Role::Writer, None).await.unwrap();
+        sleep(Duration::from_secs(1)).await;
+        cluster.cut_power(0);
+        let lost = create_access(cluster, client, "job", Role::Writer, None).await.unwrap();
+        let first_admin = cluster.configs.client.clone();
+        let admin = recover_from_first_node(cluster).await;
+        cluster.start_nodes(1..3).await;
+        cluster.wait_until_ready().await;
+        for access in [known, lost, first_admin] {
+            let error = cluster.connect_with(access).await.err().expect("the token is accepted");
+            assert!(error.message.contains("node recover"), "{error}");
+        }
+        assert_eq!(client.lookup("/").await.unwrap_err().kind, ErrorKind::PermissionDenied);
+        let new = create_access(cluster, &admin, "job", Role::Writer, None).await.unwrap();
+        cluster.connect_with(new).await.unwrap().create("/new", false).await.unwrap();
+        let tokens = list_tokens(&admin).await.unwrap();
+        assert_eq!(Vec::from_iter(tokens.iter().map(|token| &*token.name)), ["admin", "job"]);
     });
+}
+
+#[test]
+fn a_new_formation_accepts_only_the_token_of_init_and_has_another_public_id() {
+    run_unstarted(1, create_spec(3), async |cluster| {
+        cluster.start_nodes(0..3).await;
+        let first = cluster.connect_client().await;
+        let access = create_access(cluster, &first, "job", Role::Writer, None).await.unwrap();
+        (0..3).for_each(|index| cluster.wipe_node(index));
+        cluster.start_nodes(0..3).await;
+        let second = cluster.connect_client().await;
+        assert_ne!(first.router().get_public_id(), second.router().get_public_id());
+        let error = cluster.connect_with(access).await.err().unwrap();
+        assert_eq!(error.kind, ErrorKind::PermissionDenied);
+    });
+}
+
+#[test]
+fn a_restored_survivor_reuses_no_version() {
+    for is_copied_after_recovery in [false, true] {
+        run_cluster(3, async |cluster, _| {
+            if is_copied_after_recovery {
+                recover_from_first_node(cluster).await;
+            }
+            cluster.cut_power(0);
+            let (image, access) =
+                (cluster.machines[0].disk().copy_files(), cluster.configs.client.clone());
+            let mut versions = Vec::new();
+            for _ in 0..2 {
+                (0..3).for_each(|index| cluster.wipe_node(index));
+                cluster.machines[0].disk().restore_files(image.clone());
+                cluster.configs.client = access.clone();
+                if !is_copied_after_recovery {
+                    recover_from_first_node(cluster).await;
+                }
+                cluster.start_nodes(0..3).await;
+                cluster.wait_until_ready().await;
+                let file = cluster.connect_client().await.open("/sentinel").await.unwrap();
+                versions.push(file.truncate(6).await.unwrap());
+            }
+            assert_ne!(versions[0], versions[1]);
+        });
+    }
 }

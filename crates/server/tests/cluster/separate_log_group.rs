@@ -36,7 +36,7 @@ pub async fn repeat_interrupted_recovery(
     lost_nodes: [NodeId; 2],
 ) {
     let survivor = client.router().get_endpoint(survivor).unwrap();
-    let request = RecoverGroups { lost_nodes: lost_nodes.into() };
+    let request = RecoverGroups { lost_nodes: lost_nodes.into(), is_root: false };
     sleep(Duration::from_secs(10)).await;
     let deadline = Instant::now() + Duration::from_secs(60);
     client.router().call_node(&survivor, &request, deadline).await.unwrap();
@@ -121,7 +121,7 @@ fn a_recovery_ends_although_a_log_group_has_no_survivor() {
     run_with_separate_log_group(async |cluster, client, log_indexes| {
         let lost_nodes = [0, 1, 2].map(|index| cluster.get_node_id(log_indexes[index]).to_string());
         log_indexes.iter().for_each(|&index| cluster.wipe_node(index));
-        assert_eq!(piecelog_admin::recover_groups(&client, &lost_nodes).await.unwrap(), []);
+        assert_eq!(piecelog_admin::recover_groups(&client, &lost_nodes).await.unwrap().groups, []);
         sleep(Duration::from_secs(10)).await;
         let client = cluster.connect_client().await;
         assert!(piecelog_admin::verify_path(&client, "/", drop).await.unwrap().is_success());
@@ -186,7 +186,7 @@ fn check_late_repair(repair: impl AsyncFnOnce(&Client, NodeId)) {
         let survivor = cluster.get_node_id(log_indexes[0]);
         let endpoint = client.router().get_endpoint(survivor).unwrap();
         let deadline = Instant::now() + Duration::from_secs(60);
-        let request = RecoverGroups { lost_nodes };
+        let request = RecoverGroups { lost_nodes, is_root: false };
         client.router().call_node(&endpoint, &request, deadline).await.unwrap();
         for &node in &request.lost_nodes {
             change_node(&client, node, NodeChange::DeclareLost).await.unwrap();

@@ -5,7 +5,6 @@ use std::time::Duration;
 use piecelog_admin::{ClusterStatus, Health, collect_cluster_status};
 use piecelog_client::Client;
 use piecelog_proto::cluster::NodeRoles;
-use piecelog_proto::membership::RecoverGroups;
 use piecelog_sim_platform::DirectoryFault;
 use tokio::time::{Instant, sleep};
 
@@ -139,13 +138,14 @@ fn a_cluster_is_available_until_storage_groups_are_unreadable() {
 #[test]
 fn a_recovered_group_is_reported_with_too_few_voters() {
     run_with_separate_roles(3, async |cluster, client| {
-        let request =
-            RecoverGroups { lost_nodes: [1, 2].map(|index| cluster.get_node_id(index)).into() };
+        let lost_nodes = [1, 2].map(|index| cluster.get_node_id(index).to_string());
         (1..3).for_each(|index| cluster.wipe_node(index));
-        sleep(Duration::from_secs(5)).await;
-        let endpoint = cluster.get_map().get_endpoint(cluster.get_node_id(0)).unwrap();
-        let deadline = Instant::now() + Duration::from_secs(30);
-        client.router().pool().call(&endpoint, &request, deadline).await.unwrap();
+        cluster.recover_groups(client, &lost_nodes).await;
+        let client = &cluster.connect_client().await;
+        let status = collect_cluster_status(client).await;
+        assert!(has_problem(&status, "one voter refuse writes"), "{:?}", status.problems);
+        assert_eq!(status.health, Health::Unavailable, "{:?}", status.problems);
+        cluster.start_nodes([1]).await;
         sleep(Duration::from_secs(5)).await;
         let status = collect_cluster_status(client).await;
         assert!(has_problem(&status, "fewer than 3 voters"), "{:?}", status.problems);

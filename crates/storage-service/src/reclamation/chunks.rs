@@ -7,6 +7,7 @@ use piecelog_proto::{GroupId, PieceId};
 use tokio::time::Instant;
 
 use super::DELETES_PER_STEP;
+use super::deletion_gate::wait_until_deletable;
 use crate::node::{QUERY_TIMEOUT, StorageNode};
 
 pub async fn release_dead_chunks(node: Arc<StorageNode>, group: GroupId) {
@@ -19,6 +20,9 @@ pub async fn release_dead_chunks(node: Arc<StorageNode>, group: GroupId) {
                 ListDeadChunks { group, storage_groups: node.store.list_storage_groups(), cursor };
             let deadline = Instant::now() + QUERY_TIMEOUT;
             let Ok(page) = router.call_group(group, &request, deadline).await else { break };
+            if !page.pieces.is_empty() {
+                wait_until_deletable(&node, group).await;
+            }
             for pieces in page.pieces.chunks(DELETES_PER_STEP) {
                 for &DeadChunks { piece: (lease, sequence), ref chunks, .. } in pieces {
                     node.store.release_chunks(PieceId { group, lease, sequence }, chunks);

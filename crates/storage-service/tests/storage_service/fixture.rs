@@ -307,6 +307,9 @@ fn create_mock_router(environment: &Environment, mock: &Arc<Mutex<MockState>>) -
     let mut router = Router::new(environment.clone());
     router.add_async_handler(mock, async |mock, request| Ok(mock.lock().get_piece_states(request)));
     router.add_async_handler(mock, async |mock, request| Ok(mock.lock().list_dead_pieces(request)));
+    router.add_async_handler(mock, async |_, _: piecelog_proto::reclamation::WaitForAllVoters| {
+        Ok(())
+    });
     router.add_async_handler(mock, async |mock, ChangeStorageGroups { commands }| {
         Ok(mock.lock().change_map(|map| apply_storage_commands(map, &commands)))
     });

@@ -1,0 +1,30 @@
+//! Continues from a replica that may lack committed entries, after `node recover`.
+
+use super::LogState;
+
+/// The distance by which formats 1 to 3 advanced every counter.
+pub(super) const LEGACY_SKIP_COUNT: u64 = 1 << 32;
+
+impl LogState {
+    /// `count_skipped` maps the value of a counter to the number of values that it must skip.
+    pub(super) fn begin_epoch(&mut self, count_skipped: impl Fn(u64) -> u64) {
+        for id in self.context.leases.iter().map(|(id, _)| id).collect::<Vec<_>>() {
+            self.end_lease(id);
+            self.context.leases.expire_results(id);
+        }
+        let context = &mut self.context;
+        context.leases.last_id.0 += count_skipped(context.leases.last_id.0);
+        if context.has_feature_level(2) {
+            context.packs.open_number += count_skipped(context.packs.open_number);
+        }
+        context.deaths.skip_deaths(count_skipped(context.deaths.base_cursor));
+        for id in self.files.keys().copied().collect::<Vec<_>>() {
+            self.update_stored_file(id, |file, context| {
+                file.raise_fence(count_skipped(file.fence_count), context);
+                if context.has_feature_level(3) {
+                    file.versions.skip_versions(count_skipped(file.versions.get_next().0));
+                }
+            });
+        }
+    }
+}
