@@ -21,6 +21,7 @@ Each entry has a problem, the options with their numbers, and the choice.
 - [Releasing the dead parts of pieces](decisions/dead-chunks.md)
 - [Detours to an unreachable leader](decisions/detours.md)
 - [Erasure coding: the code and the client](decisions/erasure-coding.md)
+- [Only a command forms a cluster](decisions/explicit-formation.md)
 - [Encoding, transport and the injected platform](decisions/foundations.md)
 - [Fortran takes typed arrays](decisions/fortran-typed-arrays.md)
 - [An fsspec writer that is closed during an exception](decisions/fsspec-close-during-exception.md)
@@ -40,6 +41,7 @@ Each entry has a problem, the options with their numbers, and the choice.
 - [The Raft commit path](decisions/raft-commit-path.md)
 - [Moving Raft replicas and leaders](decisions/raft-placement.md)
 - [Scans and cold reads](decisions/read-path.md)
+- [A recovery begins a new epoch](decisions/recovery-epochs.md)
 - [Keeping the tags of a replaced file](decisions/replaced-files.md)
 - [Restart rules for Raft replicas](decisions/restart-rules.md)
 - [Deterministic simulation](decisions/simulation.md)
