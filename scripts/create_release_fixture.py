@@ -58,7 +58,7 @@ class Cluster:
         self.mount_point = directory / "mount"
         self.mount_point.mkdir()
         self.spawn_command(f"mount {self.mount_point}")
-        cleanup.callback(subprocess.run, ["umount", "--lazy", self.mount_point], check=False)
+        cleanup.callback(lambda: subprocess.call(["umount", "--lazy", self.mount_point]))
         wait_until("the store is mounted", self.mount_point.is_mount)
         self.gateway_url = self.spawn_command("gateway --listen 127.0.0.1:0").readline().decode()
 

@@ -26,7 +26,12 @@ One run on 32 cores that other builds shared, at a load average of up to 150. Th
 | 425 real-time Rust tests | 200 s | 7 min | 126 s |
 | 1,042 Python tests | 308 s | 9 min | 93 s |
 
+That is about 125 core-minutes in all. A second run took 18 minutes at a load average of up to 270. No run had an idle machine.
+
 ## Pitfalls
 
+- Linux allows a user 128 fanotify groups by default. Sixteen workers, beside other runs, exceeded that, and opens on the mounts failed with `EPERM`.
+  The number of workers now follows the limit, which gives ten.
+- A Python test that hung in a lock call blocked the run without any output, so each has a timeout of 600 s, like the Rust tests.
 - Bash ignores SIGINT in background jobs, and the tests inherit that. The script restores the default.
 - If the shell that started the tests exits meanwhile, a process that a test has stopped gets SIGHUP, and the test fails.
