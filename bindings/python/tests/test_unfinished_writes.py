@@ -208,7 +208,7 @@ def test_close_in_an_exception_handler_never_returns(
         stream.write("data")
         try:
             raise exception()
-        except BaseException:
+        except BaseException:  # noqa: BLE001
             with pytest.raises(expected_type, match=r"call commit\(\)"):
                 stream.close()
     assert file.stat().version == 0
