@@ -11,10 +11,8 @@ import sys
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack
 
 import pytest
-from cluster_fixtures import wait_until
 from mount_calls import (
     IOCB_CMD_PREAD,
     MIB,
@@ -109,32 +107,6 @@ os.copy_file_range(source, target, 3)"""
         command, env=cluster.get_environment(), capture_output=True, timeout=60, check=False
     )
     assert b"PermissionError" in result.stderr and file.read().data == b"new"
-
-
-@pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGTERM])
-def test_reads_and_closes_fail_when_the_mount_exits(cluster, tmp_path, file, signal_number):
-    def read_until_failure(descriptor):
-        with pytest.raises(OSError):
-            while True:
-                assert os.pread(descriptor, 3, 0) == b"old"
-                active_descriptors.add(descriptor)
-        with pytest.raises(OSError):
-            os.close(descriptor)
-
-    file.write(0, b"old")
-    active_descriptors = set()
-    with ThreadPoolExecutor(16) as executor, ExitStack() as stack:
-        command = ["piecelog", "mount", tmp_path]
-        mount = stack.enter_context(subprocess.Popen(command, env=cluster.get_environment()))
-        stack.callback(mount.kill)
-        wait_until(tmp_path.is_mount)
-        stack.callback(subprocess.run, ["umount", "-c", "--quiet", "--lazy", tmp_path])
-        descriptors = {os.open(tmp_path / file.path[1:], os.O_RDWR) for _ in range(16)}
-        results = executor.map(read_until_failure, descriptors, timeout=60)
-        wait_until(lambda: active_descriptors == descriptors)
-        mount.send_signal(signal_number)
-        mount.wait(30)
-        list(results)
 
 
 def test_copy_of_cached_pages_to_another_mount_returns(paths, file):

@@ -14,7 +14,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 from cluster_fixtures import wait_until
-from mount_calls import WITHOUT_PTRACE
+from mount_calls import WITHOUT_PTRACE, open_failing
 
 MIB = 1 << 20
 RWF_NOAPPEND = 0x20
@@ -125,7 +125,7 @@ def test_truncation_and_holes(path, file):
 
 @pytest.mark.parametrize("buffers", [[bytes(3 * MIB)], [b"row"] * 1000], ids=["large", "vectored"])
 def test_failed_write_of_several_requests_returns_its_error(path, file, buffers):
-    with path.open("r+b", buffering=0) as stream:
+    with open_failing(path, "r+b", errno.ESTALE) as stream:
         file.restore(0, fence=True)
         for _ in range(2):
             with pytest.raises(OSError) as error:
@@ -168,7 +168,7 @@ def test_write_from_a_partly_unreadable_buffer_stores_nothing(path, file):
 def test_call_of_unknown_length_is_refused_by_default(start_mount, file):
     file.write(0, b"data")
     path = start_mount(launcher=WITHOUT_PTRACE).path / file.path[1:]
-    with path.open("r+b", buffering=0) as stream:
+    with open_failing(path, "r+b", errno.EPERM) as stream:
         for operation in (lambda: stream.write(b"x"), stream.read, stream.truncate):
             with pytest.raises(PermissionError):
                 operation()

@@ -5,9 +5,11 @@
 use fuser::{Errno, INodeNo};
 use piecelog_client::ByteRange;
 
+use crate::caller::helper_threads::is_own_thread;
 use crate::caller::process_files::find_node_number;
 use crate::caller::short_counts::correct_short_call;
 use crate::caller::system_call::{ReadCall, find_activity, find_read_call};
+use crate::caller::thread_status::ThreadStatus;
 use crate::files::Files;
 
 impl Files {
@@ -20,6 +22,10 @@ impl Files {
         size: u64,
         error: Errno,
     ) -> Option<()> {
+        // The failure of another request of the call has already stopped the caller.
+        if ThreadStatus::read(thread_id).ok()?.tracer_id.is_some_and(is_own_thread) {
+            return Some(());
+        }
         // This waits until the caller has blocked.
         find_activity(thread_id).await;
         let ReadCall { descriptor, range, moves_position } = find_read_call(thread_id).await?;
