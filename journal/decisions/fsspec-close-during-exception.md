@@ -15,4 +15,5 @@ That also matches `except EOFError: file.close()`, whose author expects a commit
 
 `StopIteration`, `GeneratorExit` and `sys.exit(0)` would end the program without a message, so `close` raises `InvalidArgumentError` for them.
 
-**Limit.** A library that closes its file after the exception has been handled, on another thread or in a finalizer, still commits.
+**Limit.** A library that closes its file after the exception has been handled, on another thread or in a finalizer, still commits. pyarrow's `ParquetWriter`
+does so in `__del__` if its caller uses neither `with` nor `close`. A finalizer cannot tell a failed program from one that relies on it, so a discard there would lose the data of the latter.

@@ -18,5 +18,7 @@ A proxy that removes `Range` makes a range look like a download, so the download
 has `SO_LINGER` 0, which the gateway clears before it closes, unless an HTTP/1.0 connection has failed. A first version cleared it only after the
 connection's future had returned, and so also reset the idle connections that the gateway evicts.
 
-**Limits.** A proxy that buffers a whole response of unknown length and cuts that, or that turns a reset into a normal close, defeats this. fsspec's
-`cat_file(url, start, end)` ignores the status, so behind a proxy that removes `Range` it returns the whole file.
+**Limits.** A proxy that buffers a whole response of unknown length and cuts that, or that turns a reset into a normal close, defeats this.
+
+**Checked** with nginx 1.22: by default, unbuffered, and with `proxy_cache` and `proxy_force_ranges` under HTTP/1.0 and 1.1. No range mixed versions, and curl failed
+whenever the gateway was stopped or killed during a download.

@@ -1,7 +1,9 @@
 """A library that fails while it writes a file leaves the previous version in place."""
 
+import gc
 import gzip
 import io
+from contextlib import suppress
 
 import dask.array
 import fsspec
@@ -107,3 +109,17 @@ def test_only_a_successful_write_replaces_the_file(fs, file, write_file):
     assert file.read() == (1, b"good")
     write_file(fs, file.path, lambda value: value)
     assert file.stat().version == 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a finalizer sees no exception")
+def test_abandoned_parquet_writer_commits_nothing(fs, file):
+    def write_file():
+        table = pyarrow.table({"value": [1]})
+        writer = pyarrow.parquet.ParquetWriter(file.path, table.schema, filesystem=fs)
+        writer.write_table(table)
+        raise InputError
+
+    with suppress(InputError):
+        write_file()
+    gc.collect()
+    assert file.stat().version == 0

@@ -214,7 +214,10 @@ def test_table_follows_a_moved_tag_after_a_tap(page, gateway, file):
         return download.value.path().read_bytes()
 
     file.add_tag("best", file.write(0, b"old"))
-    open_path(page, gateway, file.path)
+    # After a click, Chromium would move `:hover` back to the position of the mouse.
+    page.goto(f"{gateway.url}/#{file.path}")
+    page.get_by_label("Token").fill(gateway.token)
+    page.get_by_role("button", name="Sign in").tap()
     assert download_tag() == b"old"
     file.add_tag("best", file.write(0, b"new"), replace=True)
     expect(page.get_by_label("Tags").get_by_role("button")).to_have_attribute("data-version", "2")

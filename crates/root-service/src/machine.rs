@@ -361,6 +361,20 @@ mod tests {
     use super::*;
 
     #[test]
+    fn gateway_urls_of_format_3_are_ignored() {
+        let founding = FoundingRecord { map: create_map(3, 3).into(), unix_ms: 1 };
+        let mut machine = RootMachine::new(&founding, &RootOptions::default());
+        let expected = machine.clone();
+        // Each record starts with the index of its variant. A version is a group, file and number.
+        let url = (u128::MAX, (1u8, 2u8, 3u8));
+        let command = codec::compact::encode(&(6u8, url, true));
+        machine.apply(RootMachine::take_command(&mut &command[..]).unwrap()).unwrap();
+        machine.restore_chunk(&codec::compact::encode(&(2u8, vec![(7u32, u64::MAX)]))).unwrap();
+        machine.restore_chunk(&codec::compact::encode(&(3u8, vec![url]))).unwrap();
+        assert_eq!(machine, expected);
+    }
+
+    #[test]
     fn a_restored_token_key_restores_its_revocations() {
         let founding = FoundingRecord { map: create_map(3, 3).into(), unix_ms: 1 };
         let mut machine = RootMachine::new(&founding, &RootOptions::default());
