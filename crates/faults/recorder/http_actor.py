@@ -45,7 +45,7 @@ class Response:
     @property
     def size(self) -> int:
         text = self.headers["Content-Range"] or self.headers["Content-Length"]
-        return int(str(text).rpartition("/")[2])
+        return int(str(text).rpartition("/")[2]) if text else len(self.body)
 
 
 class HttpActor(Actor):
