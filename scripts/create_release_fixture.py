@@ -4,7 +4,8 @@
 The archive holds the configurations and data directories of nine killed nodes, and `expected.toml`
 with the SHA-256 of every version that must be readable, the tokens and the signed URLs. The same
 workload runs before and after the Raft snapshots, so both they and the write-ahead logs hold each
-kind of state. One log node is killed early, so the replicas differ. The mount needs root.
+kind of state. A log node and a storage node are killed early, so the replicas differ. The mount
+needs root.
 """
 
 import argparse
@@ -284,18 +285,28 @@ def write_cluster(cluster: Cluster) -> None:
         cluster.start_nodes()
     run_workload("log")
     cluster.wait_until_healthy()
-    cluster.kill_node(0)
+    for index in [0, NODE_COUNT - 1]:
+        cluster.kill_node(index)
     cluster.run_command("settings --replacement-timeout 7m")
     cluster.record_expectation("settings", max_index_bytes=3 << 30, replacement_seconds=7 * 60)
     write_retained_history(cluster, "/majority")
     write_tokens(cluster, "majority")
-    for index in range(1, NODE_COUNT):
+    file = File(cluster, "/majority/large")
+    file.write_range(0, 100_000)
+    file.expect_content()
+    for index in range(1, NODE_COUNT - 1):
         cluster.kill_node(index)
 
 
 def archive_cluster(directory: Path, output_path: Path) -> None:
     for config in directory.glob("nodes/*.toml"):
         config.write_text(config.read_text().replace(f"{directory}/", ""))
+    # Nodes take files with other change times for a copy. Only a simulated disk can restore them.
+    with (directory / "expected.toml").open("a") as output:
+        output.write("[change_times_ns]\n")
+        for path in sorted(directory.glob("data/**/*")):
+            if path.is_file():
+                output.write(f'"{path.relative_to(directory)}" = {path.stat().st_ctime_ns}\n')
     with tarfile.open(output_path, "w:xz", preset=9) as archive:
         for name in ["expected.toml", "client.toml", "nodes", "data"]:
             archive.add(directory / name, name)

@@ -21,7 +21,7 @@ use std::ops::Range;
 use piecelog_proto::{StridedRange, Version};
 use serde::{Deserialize, Serialize};
 
-use self::archive::{Archive, Verdict};
+use self::archive::{Archive, PruneDecision};
 use self::entry::FIRST_RESTATING_RANK;
 pub(crate) use self::entry::{Entry, MAX_EXACT_ROWS, get_block_range, merge_rows, split_run};
 use self::entry_list::EntryList;
@@ -312,13 +312,13 @@ impl Block {
             },
             |hidden| {
                 if hidden.hidden_at > floor {
-                    return Verdict::KeepUntilExpiry;
+                    return PruneDecision::KeepUntilExpiry;
                 }
                 context.budget.consume_units(RELEASE_UNITS);
                 has_budget.set(!context.budget.is_exhausted());
                 if let Some(hold) = versions.find_hold(hidden.get_visible_versions()) {
                     on_held(hold);
-                    return Verdict::KeepForHold;
+                    return PruneDecision::KeepForHold;
                 }
                 if hidden.entry.version <= self.last_image_version
                     && is_write_after_hold(&hidden.entry)
@@ -327,7 +327,7 @@ impl Block {
                     uncovered_writes.push(hidden.entry);
                 }
                 context.release_entry(&hidden.entry);
-                Verdict::Remove
+                PruneDecision::Remove
             },
         );
         let zero_count = self.iter_redundant_zeros().filter(|zeros| zeros.version <= floor).count();

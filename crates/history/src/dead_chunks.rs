@@ -40,8 +40,12 @@ pub struct IndexSnapshot {
 }
 
 impl IndexSnapshot {
+    pub fn get_piece_state(&self, piece: SequenceKey) -> PieceState {
+        self.leases.get_piece_state(piece)
+    }
+
     fn is_settled(&self, piece: SequenceKey) -> bool {
-        self.leases.get_piece_state(piece) != PieceState::Unsettled
+        self.get_piece_state(piece) != PieceState::Unsettled
     }
 }
 

@@ -22,7 +22,7 @@ use piecelog_proto::codec::DecodeError;
 use serde::{Deserialize, Serialize};
 use triomphe::Arc;
 
-pub(crate) use self::conflicts::Verdict;
+pub(crate) use self::conflicts::ConflictResult;
 pub(crate) use self::insertion::{PlacedRecord, estimate_deferred_work, estimate_entry_count};
 pub(crate) use self::pending_copy::{CopySource, PendingCopy};
 pub(crate) use self::resolution::PlanBuilder;

@@ -167,6 +167,13 @@ impl Context {
 
     /// Replaces the data of a full inline pack with a reference to `piece`.
     pub fn store_pack(&mut self, number: u64, piece: PieceAddress, length: u32) {
+        let pack_bytes =
+            self.packs.by_number.get(number).and_then(|pack| pack.get_data()).map(<[u8]>::len);
+        assert!(
+            number < self.packs.open_number && pack_bytes == Some(length as usize),
+            "I1: pack {number} with pack_bytes {pack_bytes:?} is not full, or differs from the \
+             {length} bytes of its piece"
+        );
         let mut references = LivePiece::new(length);
         references.add_reference(length);
         self.add_references(piece.key, references);

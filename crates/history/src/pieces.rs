@@ -75,9 +75,11 @@ impl Context {
         if piece.entry_count == 0 {
             return;
         }
-        let pieces = &mut self.leases.get_mut(key.0).expect("a referenced lease exists").pieces;
+        let lease = self.leases.get_mut(key.0).expect("a referenced lease exists");
+        let (is_settled, pieces) = (lease.is_settled(key.1), &mut lease.pieces);
         match pieces.get_liveness(key.1) {
             Liveness::Unreferenced => {
+                assert!(!is_settled, "I6: the dead piece {key:?} gets a reference");
                 self.totals.piece_count += 1;
                 self.totals.piece_bytes += u64::from(piece.length);
             }
@@ -126,7 +128,12 @@ impl Context {
         let (id, sequence) = piece.key;
         let lease = self.leases.get_mut(id).expect("a referenced lease exists");
         let liveness = lease.pieces.replace_liveness(sequence, Liveness::Unreferenced);
-        assert_ne!(liveness, Liveness::Unreferenced, "piece {:?} is referenced", piece.key);
+        assert_ne!(
+            liveness,
+            Liveness::Unreferenced,
+            "I6: the released piece {:?} has no reference",
+            piece.key
+        );
         if liveness == Liveness::Counted {
             self.changes.record_piece(piece.key);
             let counted = &mut self.pieces[&piece.key];

@@ -44,7 +44,7 @@ struct Timestamp {
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-struct Hold {
+struct VersionReference {
     count: u64,
     info: VersionInfo,
 }
@@ -68,7 +68,7 @@ pub(crate) struct VersionLog {
     timestamps: ChunkedQueue<Timestamp>,
     /// A version that gets a timestamp once the clock's `applied_commit_count` reaches the number.
     pending_timestamp: Option<(Version, u64)>,
-    holds: OrdMap<Version, Hold>,
+    holds: OrdMap<Version, VersionReference>,
 }
 
 impl VersionLog {
@@ -213,13 +213,14 @@ impl VersionLog {
 
     pub fn acquire_hold(&mut self, version: Version) -> Result<VersionInfo> {
         let info = self.get_info(version)?;
-        self.holds.entry(version).or_insert(Hold { count: 0, info }).count += 1;
+        self.holds.entry(version).or_insert(VersionReference { count: 0, info }).count += 1;
         Ok(info)
     }
 
     /// Returns whether `version` has ceased to be retained.
     pub fn release_hold(&mut self, version: Version) -> bool {
-        let hold = self.holds.get_mut(&version).expect("a released version is held");
+        let hold = self.holds.get_mut(&version);
+        let hold = hold.unwrap_or_else(|| panic!("I5: the released version {version} is not held"));
         hold.count -= 1;
         let is_released = hold.count == 0 && self.holds.remove(&version).is_some();
         if is_released && let Some(reduction) = self.find_next_reduction(version) {

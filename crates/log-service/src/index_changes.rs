@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use piecelog_history::{DeadChunkFinder, IndexChanges};
 use piecelog_proto::RpcError;
 use piecelog_proto::checksum::CHUNK_BYTES;
-use piecelog_proto::reclamation::{DeadChunks, ListDeadChunks};
+use piecelog_proto::reclamation::{DeadChunks, ListDeadChunks, PieceState};
 use piecelog_rpc::Responder;
 use tokio::time::{Instant, sleep};
 
@@ -70,9 +70,17 @@ impl LogGroup {
             if !(changes.is_empty() && finder.is_idle()) {
                 let snapshot = self.replica.read_state().create_index_snapshot();
                 let run_round = move || {
-                    let batches = split_batches(finder.find_dead_chunks(&snapshot, changes));
+                    let reports = finder.find_dead_chunks(&snapshot, changes);
+                    for &DeadChunks { piece, .. } in &reports {
+                        let state = snapshot.get_piece_state(piece);
+                        assert_ne!(
+                            state,
+                            PieceState::Dead,
+                            "I6: partly dead piece {piece:?} has no reference"
+                        );
+                    }
                     let dead_bytes = finder.has_finished_sweep().then(|| finder.count_dead_bytes());
-                    (batches, dead_bytes, finder)
+                    (split_batches(reports), dead_bytes, finder)
                 };
                 (batches, dead_bytes, finder) = environment.run_blocking(run_round).await;
             }

@@ -17,7 +17,7 @@ pub use self::epoch::{ClusterEpoch, CounterSkip};
 pub use self::node_state::{DrainCause, NodeHealth, NodeState};
 pub use self::storage_group::{RedundancyScheme, SpacePressure, StorageGroup, StorageMembership};
 pub use self::update::{MapJournal, MapUpdate};
-use crate::{FORMAT_VERSION, GroupId, NodeId, StorageGroupId};
+use crate::{GroupId, MIN_FORMAT_VERSION, NodeId, StorageGroupId};
 
 /// The number of members of a replicated storage group or a Raft group.
 pub const REPLICA_COUNT: usize = 3;
@@ -123,7 +123,7 @@ pub struct ClusterMap {
     pub formation_id: u64,
     #[serde(default)]
     pub epoch: ClusterEpoch,
-    /// The highest format version that may be used. Every node supports it, and clients that do not
+    /// The highest format version that may be used. Every member supports it, and nodes that do not
     /// are refused. It never decreases.
     pub format_version: u32,
     pub settings: ClusterSettings,
@@ -145,7 +145,7 @@ impl Default for ClusterMap {
             version: 0,
             formation_id: 0,
             epoch: ClusterEpoch::default(),
-            format_version: FORMAT_VERSION,
+            format_version: MIN_FORMAT_VERSION,
             settings: ClusterSettings::default(),
             nodes: BTreeMap::new(),
             raft_groups: BTreeMap::new(),

@@ -37,16 +37,15 @@ pub struct Peer {
     pub grant: Arc<Grant>,
     /// The identity and address of the sender, if it holds node credentials and declared them.
     pub endpoint: Option<Endpoint>,
-    /// The highest format version that the sender supports.
-    pub format_version: u32,
 }
 
 pub trait Authenticator: Send + Sync + 'static {
     /// Fails with `PermissionDenied` for an invalid token, or with `Refused` if it cannot tell.
     fn authenticate(&self, token: &Secret) -> Result<Arc<Grant>, RpcError>;
 
-    /// Fails if the cluster has enabled a later version than `format_version`, a peer's highest.
-    fn check_format_version(&self, _format_version: u32) -> Result<(), RpcError> {
+    /// Fails if the cluster has enabled a later version than `format_version`, the highest of a
+    /// connecting node. Clients are not checked, because they apply no commands.
+    fn check_node_format(&self, _format_version: u32) -> Result<(), RpcError> {
         Ok(())
     }
 }

@@ -218,8 +218,7 @@ impl ClusterRouter {
                 Err(error) => error.to_string(),
             };
             let failure = self.0.pool.get_failure(&address);
-            if failure
-                .is_some_and(|failure| matches!(failure.cause, HandshakeError::Incompatible(_)))
+            if failure.is_some_and(|failure| !matches!(failure.cause, HandshakeError::Rejected(_)))
             {
                 return Err(Error::new(ErrorKind::InvalidArgument, cause));
             }

@@ -32,7 +32,8 @@ use crate::shared_stream::SharedStream;
 const KEEPALIVE_TICK: Duration = Duration::from_secs(2);
 /// An idle connection sends a keepalive after this many silent ticks.
 const IDLE_TICK_COUNT: u32 = 15;
-/// So does one that awaits a response. Only a sent frame reveals that the peer has rebooted.
+/// A connection with pending calls sends a keepalive after this many ticks without a received frame,
+/// because only a sent frame reveals that the peer has rebooted.
 const WAITING_TICK_COUNT: u32 = 2;
 /// A connection fails after this many silent ticks that follow a sent frame.
 const TIMEOUT_TICK_COUNT: u32 = 5;

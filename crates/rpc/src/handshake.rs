@@ -6,8 +6,9 @@
 use std::io;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use piecelog_proto::cluster::Endpoint;
-use piecelog_proto::{ClusterId, MIN_FORMAT_VERSION, Role, RpcError, codec};
+use piecelog_proto::{ClusterId, FORMAT_VERSION, MIN_FORMAT_VERSION, Role, RpcError, codec};
 use piecelog_runtime::Stream;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -30,9 +31,14 @@ pub(crate) struct Hello {
 
 #[derive(Clone, Debug, Serialize, Deserialize, thiserror::Error)]
 pub(crate) enum HandshakeError {
-    /// The address belongs to another cluster, format version or protocol.
+    /// The address belongs to another cluster or protocol.
     #[error("{0}")]
     Incompatible(String),
+    #[error(
+        "the node runs a release before format version {MIN_FORMAT_VERSION}: upgrade and restart \
+         all nodes"
+    )]
+    EarlierRelease,
     #[error(transparent)]
     Rejected(#[from] RpcError),
 }
@@ -54,12 +60,8 @@ pub(crate) async fn send_hello(
     hello: &Hello,
 ) -> Result<(), HandshakeError> {
     write_message(stream, hello).await?;
-    read_message(stream).await?.ok_or_else(|| {
-        HandshakeError::Incompatible(format!(
-            "the node runs a release before format version {MIN_FORMAT_VERSION}, which this program \
-             needs: upgrade and restart all nodes"
-        ))
-    })?
+    let body = read_body(stream).await?;
+    if is_positional(&body) { Err(HandshakeError::EarlierRelease) } else { decode_body(&body)? }
 }
 
 /// Authenticates the client. The caller reports the result with [`send_handshake_result`].
@@ -68,9 +70,12 @@ pub(crate) async fn receive_hello(
     cluster_id: ClusterId,
     authenticator: &dyn Authenticator,
 ) -> Result<Arc<Peer>, HandshakeError> {
-    let Some(hello) = read_message::<Hello>(stream).await? else {
-        return Err(refuse_legacy_program(stream).await?);
-    };
+    let body = read_body(stream).await?;
+    if is_positional(&body) {
+        refuse_earlier_release(stream, &body).await?;
+        return Err(HandshakeError::EarlierRelease);
+    }
+    let hello: Hello = decode_body(&body)?;
     if hello.cluster_id != cluster_id {
         return Err(HandshakeError::Incompatible(format!(
             "the node has cluster_id {cluster_id}, not {}",
@@ -78,10 +83,11 @@ pub(crate) async fn receive_hello(
         )));
     }
     let grant = authenticator.authenticate(&hello.token)?;
-    let format_version = hello.format_version;
-    authenticator.check_format_version(format_version)?;
-    let endpoint = hello.sender.filter(|_| grant.get_role() == Some(Role::Node));
-    Ok(Arc::new(Peer { grant, endpoint, format_version }))
+    let is_node = grant.get_role() == Some(Role::Node);
+    if is_node {
+        authenticator.check_node_format(hello.format_version)?;
+    }
+    Ok(Arc::new(Peer { grant, endpoint: hello.sender.filter(|_| is_node) }))
 }
 
 pub(crate) async fn send_handshake_result(
@@ -92,16 +98,27 @@ pub(crate) async fn send_handshake_result(
 }
 
 /// Answers in the encoding of formats 1 to 3. The program closes the connection after that frame.
-async fn refuse_legacy_program(stream: &mut impl Stream) -> io::Result<HandshakeError> {
-    /// The variant indexes of `Err(Rejected(Failed(Error { kind: PermissionDenied, .. })))`.
-    const REFUSAL: [u8; 4] = [1, 1, 0, 3];
+///
+/// A client gets a final error. A node would take such an error for the result of its request, so it
+/// gets that of an unreachable peer: a mixed cluster behaves like a partitioned one.
+async fn refuse_earlier_release(stream: &mut impl Stream, hello: &[u8]) -> io::Result<()> {
+    /// The format version, the cluster ID, the token, and a node's own ID and address.
+    type PositionalHello<'a> = (u32, u64, &'a str, Option<(Option<u64>, &'a str)>);
+    let variant_indexes: &[u8] = match codec::compact::decode::<PositionalHello>(hello) {
+        // Err(Rejected(Refused(message)))
+        Ok((.., Some(_))) => &[1, 1, 1],
+        // Err(Rejected(Failed(Error { kind: PermissionDenied, message })))
+        _ => &[1, 1, 0, 3],
+    };
     let message = format!(
-        "the node has format version {MIN_FORMAT_VERSION} or later, which this program lacks: \
-         install the cluster's release of piecelog and restart the program"
+        "the node has format version {FORMAT_VERSION}, which this program lacks: install the \
+         cluster's release of piecelog and restart the program"
     );
-    let write_body = |body: &mut Vec<u8>| codec::compact::encode_into(&(REFUSAL, &message), body);
-    write_frame(stream, write_body).await?;
-    Ok(HandshakeError::Incompatible(message))
+    let write_body = |body: &mut Vec<u8>| {
+        body.extend(variant_indexes);
+        codec::compact::encode_into(&message, body);
+    };
+    write_frame(stream, write_body).await
 }
 
 async fn write_message(stream: &mut impl Stream, message: &impl Serialize) -> io::Result<()> {
@@ -117,11 +134,15 @@ async fn write_frame(
     stream.flush().await
 }
 
-/// Returns `None` for a message of formats 1 to 3, which starts with the byte 0 or 1.
-async fn read_message<T: DeserializeOwned>(stream: &mut impl Stream) -> io::Result<Option<T>> {
-    let frame = read_frame(stream, MAX_HANDSHAKE_BYTES).await?;
-    if matches!(frame.body.first(), Some(0 | 1)) {
-        return Ok(None);
-    }
-    codec::decode(&frame.body).map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))
+async fn read_body(stream: &mut impl Stream) -> io::Result<Bytes> {
+    Ok(read_frame(stream, MAX_HANDSHAKE_BYTES).await?.body)
+}
+
+/// A message of formats 1 to 3 starts with the format version 1, or with the index of `Ok` or `Err`.
+fn is_positional(body: &[u8]) -> bool {
+    matches!(body.first(), Some(0 | 1))
+}
+
+fn decode_body<T: DeserializeOwned>(body: &[u8]) -> io::Result<T> {
+    codec::decode(body).map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))
 }

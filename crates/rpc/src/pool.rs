@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+use crate::handshake::HandshakeError;
 use futures::TryFutureExt;
 use parking_lot::Mutex;
 use piecelog_proto::cluster::Endpoint;
@@ -206,6 +207,12 @@ impl ConnectionPool {
 
     pub(crate) fn has_connection(&self, address: &str) -> bool {
         self.0.state.lock().entries.contains_key(address)
+    }
+
+    /// Returns whether the last attempt to connect to `address` reached a node before format 4.
+    pub fn has_found_earlier_release(&self, address: &str) -> bool {
+        let failure = self.get_failure(address);
+        failure.is_some_and(|failure| matches!(failure.cause, HandshakeError::EarlierRelease))
     }
 
     pub(crate) fn get_failure(&self, address: &str) -> Option<Failure> {

@@ -238,9 +238,6 @@ impl Shared {
             };
             if header.method == KEEPALIVE_METHOD {
                 queue.push_frame(OutboundFrame::encode_keepalive());
-            } else if let Err(error) = self.authenticator.check_format_version(peer.format_version)
-            {
-                channel.reject_request(error);
             } else if Arc::weak_count(queue) > self.options.max_pending_request_count {
                 channel.reject_request(RpcError::Overloaded);
             } else if let Some(recipient) = header.recipient.filter(|&node| node != self.node_id) {

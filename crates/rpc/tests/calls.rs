@@ -50,7 +50,7 @@ impl Authenticator for TestAuthenticator {
         }
     }
 
-    fn check_format_version(&self, format_version: u32) -> Result<(), RpcError> {
+    fn check_node_format(&self, format_version: u32) -> Result<(), RpcError> {
         let is_supported = format_version >= *self.min_format_version.lock();
         if is_supported { Ok(()) } else { Err(format_error!(PermissionDenied, "too old").into()) }
     }
@@ -213,16 +213,16 @@ async fn revocation_applies_to_an_open_connection() {
 }
 
 #[tokio::test]
-async fn a_later_format_version_is_required_of_open_and_new_connections() {
+async fn a_later_format_version_is_required_only_of_nodes() {
     let fixture = start_server(true, ServerOptions::default()).await;
+    let node_access = ClusterAccess { token: "node".into(), ..fixture.access.clone() };
+    let call =
+        async |access| create_pool(access).call(&fixture.endpoint, &Echo(1), get_deadline()).await;
     *fixture.authenticator.min_format_version.lock() = piecelog_proto::FORMAT_VERSION;
-    let open_pool = create_pool(&fixture.access);
-    open_pool.call(&fixture.endpoint, &Echo(1), get_deadline()).await.unwrap();
+    call(&node_access).await.unwrap();
     *fixture.authenticator.min_format_version.lock() += 1;
-    for pool in [open_pool, create_pool(&fixture.access)] {
-        let result = pool.call(&fixture.endpoint, &Echo(1), get_deadline()).await;
-        assert_eq!(get_error_kind(result), ErrorKind::PermissionDenied);
-    }
+    assert_eq!(get_error_kind(call(&node_access).await), ErrorKind::PermissionDenied);
+    call(&fixture.access).await.unwrap();
 }
 
 #[tokio::test]

@@ -4,6 +4,7 @@
 //! and the CRC32C (u32) of everything before it. Integers are little-endian.
 
 use std::io;
+use std::io::ErrorKind::{QuotaExceeded, StorageFull};
 use std::path::Path;
 
 use piecelog_proto::checksum::compute_checksum;
@@ -38,8 +39,8 @@ pub async fn write_control_file<T: ControlValue>(
     file_system.sync_directory(path.parent().expect("a control file is in a directory")).await
 }
 
-/// Overwrites the file at `path` in place, unless it has that content. For a small file, this works
-/// on a full disk, but a power loss may damage the file.
+/// Replaces the existing file at `path`, unless it has that content. On a full disk it overwrites
+/// the file in place, which works within its last block, but a power loss may then damage it.
 pub async fn overwrite_control_file<T: ControlValue>(
     file_system: &dyn FileSystem,
     path: &Path,
@@ -47,11 +48,16 @@ pub async fn overwrite_control_file<T: ControlValue>(
 ) -> io::Result<()> {
     let (file, content) =
         (file_system.open_file(path, OpenMode::Existing).await?, encode_content(value));
-    if file.read_at(0, file.get_metadata().await?.length as usize).await? != content {
-        file.set_length(content.len() as u64).await?;
-        file.write_and_sync_at(0, vec![content.into()]).await?;
+    if file.read_at(0, file.get_metadata().await?.length as usize).await? == content {
+        return Ok(());
     }
-    Ok(())
+    match write_control_file(file_system, path, value).await {
+        Err(error) if matches!(error.kind(), StorageFull | QuotaExceeded) => {
+            file.set_length(content.len() as u64).await?;
+            file.write_and_sync_at(0, vec![content.into()]).await
+        }
+        result => result,
+    }
 }
 
 /// Returns `None` if the file does not exist. Damage gives `InvalidData`, and a later format

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use piecelog_proto::{FORMAT_VERSION, Result, Role, RpcError, format_error};
+use piecelog_proto::{Result, Role, RpcError, format_error};
 use piecelog_root_service::token::{TokenClaims, is_node_token};
 use piecelog_rpc::{Authenticator, Grant, Secret};
 use piecelog_service::NodeContext;
@@ -73,19 +73,14 @@ impl Authenticator for TokenAuthenticator {
         Ok(self.grants.lock().entry(claims).or_insert_with(|| Grant::new(claims.role)).clone())
     }
 
-    /// `PermissionDenied` is final, yet tells a client nothing about its earlier attempts (I2).
-    fn check_format_version(&self, format_version: u32) -> Result<(), RpcError> {
-        if format_version < FORMAT_VERSION
-            && let map = self.context.cluster_router.get_map()
-            && map.has_format_version(format_version + 1)
-        {
-            return Err(RpcError::Failed(format_error!(
-                PermissionDenied,
-                "the cluster has format version {}, but this program supports only version \
-                 {format_version}: install the cluster's release of piecelog and restart the program",
-                map.format_version
-            )));
+    fn check_node_format(&self, format_version: u32) -> Result<(), RpcError> {
+        let enabled_version = self.context.cluster_router.get_map().format_version;
+        if format_version >= enabled_version {
+            return Ok(());
         }
-        Ok(())
+        Err(RpcError::Refused(format!(
+            "the cluster has format version {enabled_version}, but this node supports only version \
+             {format_version}: install the cluster's release of piecelog and restart the node"
+        )))
     }
 }

@@ -55,6 +55,10 @@ impl NodeContext {
         if let Some(endpoint) = self.cluster_router.get_endpoint(node) {
             let answer = self.probe_node(&endpoint).await;
             require!(answer.is_err(), "the node at {endpoint} answers, so it is not lost");
+            require!(
+                !self.cluster_router.pool().has_found_earlier_release(&endpoint.address),
+                "the node at {endpoint} runs an earlier release, so it is not lost: upgrade it"
+            );
         }
         Ok(())
     }

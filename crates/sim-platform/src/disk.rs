@@ -64,9 +64,18 @@ pub struct DiskImage {
 }
 
 /// A block-level copy of a disk, which keeps the change times.
+#[derive(Clone, Default)]
 pub struct DeviceImage {
     files: DiskImage,
     change_times: BTreeMap<PathBuf, i64>,
+}
+
+impl DeviceImage {
+    pub fn add_file(&mut self, path: &Path, content: Vec<u8>, change_time_ns: i64) {
+        self.files.directories.extend(path.ancestors().skip(1).map(PathBuf::from));
+        self.files.files.insert(path.into(), content);
+        self.change_times.insert(path.into(), change_time_ns);
+    }
 }
 
 /// Clones refer to the same disk.
@@ -236,9 +245,12 @@ impl Disk {
 
     pub fn restore_device(&self, image: DeviceImage) {
         self.restore_files(image.files);
-        for (path, inode) in &self.state.lock().files {
+        let mut state = self.state.lock();
+        for (path, inode) in &state.files {
             inode.lock().change_time = image.change_times[path];
         }
+        state.change_counter =
+            image.change_times.into_values().fold(state.change_counter, i64::max);
     }
 
     pub(crate) fn release_locks(&self) {

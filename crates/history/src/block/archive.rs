@@ -79,7 +79,7 @@ impl Bounds {
 }
 
 /// The decision of [`Archive::filter_entries`] about one entry.
-pub(super) enum Verdict {
+pub(super) enum PruneDecision {
     Remove,
     /// Keeps the entry until the retention floor reaches its `hidden_at`.
     KeepUntilExpiry,
@@ -95,14 +95,14 @@ struct Batch {
 }
 
 impl Batch {
-    fn filter_entries(&mut self, mut decide: impl FnMut(&HiddenEntry) -> Verdict) {
+    fn filter_entries(&mut self, mut decide: impl FnMut(&HiddenEntry) -> PruneDecision) {
         self.bounds = Bounds::default();
         let entries = Arc::make_mut(&mut self.entries).unpack_items();
         entries.retain(|hidden| {
             self.bounds.extend(match decide(hidden) {
-                Verdict::Remove => return false,
-                Verdict::KeepUntilExpiry => hidden.into(),
-                Verdict::KeepForHold => Bounds { next_expiry: NEVER, ..hidden.into() },
+                PruneDecision::Remove => return false,
+                PruneDecision::KeepUntilExpiry => hidden.into(),
+                PruneDecision::KeepForHold => Bounds { next_expiry: NEVER, ..hidden.into() },
             });
             true
         });
@@ -215,7 +215,7 @@ impl Archive {
     pub fn filter_entries(
         &mut self,
         is_affected: impl Fn(&Bounds) -> bool,
-        mut decide: impl FnMut(&HiddenEntry) -> Verdict,
+        mut decide: impl FnMut(&HiddenEntry) -> PruneDecision,
     ) {
         (self.bounds, self.entry_count) = (Bounds::default(), 0);
         self.batches.retain_mut(|batch| {

@@ -7,7 +7,7 @@
 use piecelog_proto::Version;
 use serde::{Deserialize, Serialize};
 
-use super::archive::Verdict;
+use super::archive::PruneDecision;
 use super::entry::FIRST_IMAGE_RANK;
 use super::{Block, Entry, Usage};
 use crate::context::Context;
@@ -104,10 +104,10 @@ impl Block {
             |bounds| bounds.max_hidden_at >= version,
             |hidden| {
                 if hidden.hidden_at < version {
-                    return Verdict::KeepUntilExpiry;
+                    return PruneDecision::KeepUntilExpiry;
                 }
                 self.entries.unpack_items().push(hidden.entry);
-                Verdict::Remove
+                PruneDecision::Remove
             },
         );
     }

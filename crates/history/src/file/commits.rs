@@ -7,7 +7,7 @@ use piecelog_proto::{ByteRange, LeaseId, Result, Version, format_error};
 
 use super::File;
 use crate::context::{Budget, Context};
-use crate::index::{CopySource, PendingCopy, PlacedRecord, PruningScope, Verdict};
+use crate::index::{ConflictResult, CopySource, PendingCopy, PlacedRecord, PruningScope};
 
 /// The budget of a commit. It leaves larger work to `AdvanceClock`, which keeps bursts short.
 const COMMIT_BUDGET: usize = 160;
@@ -139,9 +139,9 @@ impl File {
     ) -> Result<bool> {
         self.versions.get_info(since)?;
         match self.index.find_conflict(record, since, &self.versions, budget, context) {
-            Verdict::Unchanged => Ok(true),
-            Verdict::Undecided => Ok(false),
-            Verdict::Changed(ByteRange { start, end }) => Err(format_error!(
+            ConflictResult::Unchanged => Ok(true),
+            ConflictResult::Undecided => Ok(false),
+            ConflictResult::Changed(ByteRange { start, end }) => Err(format_error!(
                 Conflict,
                 "bytes {start}..{end} were written after if_unchanged_since version {since}"
             )),

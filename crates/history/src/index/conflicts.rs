@@ -16,7 +16,7 @@ const ROW_UNITS: usize = 2;
 /// A check examines this many blocks even without budget, so a short write is always decided.
 const MIN_CHECKED_BLOCK_COUNT: usize = 2;
 
-pub(crate) enum Verdict {
+pub(crate) enum ConflictResult {
     Unchanged,
     Changed(ByteRange),
     /// The budget was exhausted first.
@@ -32,12 +32,12 @@ impl BlockIndex {
         versions: &VersionLog,
         mut budget: Budget,
         context: &Context,
-    ) -> Verdict {
+    ) -> ConflictResult {
         if let Some(removed) = versions.find_removed_range(since).map(StridedRange::from) {
             // Only an append has a `base_offset`, and it has no condition.
             let mut runs = record.record.runs.iter();
             if let Some(overlap) = runs.find_map(|run| run.rows.find_overlap(&removed, &mut 0)) {
-                return Verdict::Changed(overlap);
+                return ConflictResult::Changed(overlap);
             }
         }
         let options = &context.options;
@@ -45,7 +45,7 @@ impl BlockIndex {
         let blocks = self.group_rows(record, since, options).into_iter();
         for (checked_count, (block_index, written)) in blocks.enumerate() {
             if budget.is_exhausted() && checked_count >= MIN_CHECKED_BLOCK_COUNT {
-                return Verdict::Undecided;
+                return ConflictResult::Undecided;
             }
             budget.consume_units(self.estimate_visit_units(block_index, since));
             let changes = interval.list_changes(self, block_index);
@@ -54,15 +54,15 @@ impl BlockIndex {
             let compared = (context.has_feature_level(2))
                 .then(|| compare_pairs(&written, &changes, merge_units, &mut budget));
             match compared {
-                Some(Verdict::Unchanged) => {}
-                Some(changed @ Verdict::Changed(_)) => return changed,
-                Some(Verdict::Undecided) | None => match compare_rows(written, changes) {
-                    Some(overlap) => return Verdict::Changed(overlap),
+                Some(ConflictResult::Unchanged) => {}
+                Some(changed @ ConflictResult::Changed(_)) => return changed,
+                Some(ConflictResult::Undecided) | None => match compare_rows(written, changes) {
+                    Some(overlap) => return ConflictResult::Changed(overlap),
                     None => budget.consume_units(merge_units),
                 },
             }
         }
-        Verdict::Unchanged
+        ConflictResult::Unchanged
     }
 
     /// Returns the rows of `record` in each block that may have changed after `since`.
@@ -89,15 +89,15 @@ fn compare_pairs(
     changes: &[StridedRange],
     max_units: usize,
     budget: &mut Budget,
-) -> Verdict {
-    let (mut unit_count, mut verdict) = (written.len() * changes.len(), Verdict::Unchanged);
+) -> ConflictResult {
+    let (mut unit_count, mut verdict) = (written.len() * changes.len(), ConflictResult::Unchanged);
     for (rows, change) in written.iter().flat_map(|rows| std::iter::repeat(rows).zip(changes)) {
         if unit_count > max_units {
-            verdict = Verdict::Undecided;
+            verdict = ConflictResult::Undecided;
             break;
         }
         if let Some(overlap) = rows.find_overlap(change, &mut unit_count) {
-            return Verdict::Changed(overlap);
+            return ConflictResult::Changed(overlap);
         }
     }
     budget.consume_units(unit_count.min(max_units));

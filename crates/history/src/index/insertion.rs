@@ -200,6 +200,10 @@ impl BlockIndex {
         versions: &VersionLog,
         context: &mut Context,
     ) {
+        assert!(
+            versions.get_info(version).is_ok(),
+            "I5: version {version} of an image is not retained"
+        );
         let (block_bytes, max_rewind) = (record.block_bytes, context.options.max_rewind_entries);
         if !self.pending_copies.is_empty() {
             let view = IndexView { index: self, sources: &context.clone_sources };

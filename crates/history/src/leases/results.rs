@@ -95,6 +95,7 @@ impl ResultMap {
 
     /// Inserts an absent sequence.
     pub fn insert(&mut self, sequence: Sequence, result: StoredResult) {
+        assert!(self.get(sequence).is_none(), "I2: the request {sequence} has run twice");
         if let Some((sequence, result)) = self.newest.replace((sequence, result)) {
             self.older.insert(sequence, result);
         }

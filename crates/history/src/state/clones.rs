@@ -45,6 +45,14 @@ impl LogState {
         self.context.clone_sources = self.list_clone_sources(&self.files[&id]);
         let file = Arc::make_mut(&mut self.files[&id]);
         let source = file.index.get_clone_source();
+        if let (Some((source_id, version)), Some(source_file)) =
+            (source, self.context.clone_sources.first())
+        {
+            assert!(
+                source_file.versions.is_held(version),
+                "I5: version {version} of file {source_id} is not held for its pending clone {id}"
+            );
+        }
         let output = update(file, &mut self.context);
         self.context.clone_sources.clear();
         if let Some((source, version)) = source.xor(file.index.get_clone_source()) {

@@ -294,8 +294,9 @@ fn diff_of_held_versions_omits_a_block_that_was_first_written_later() {
     }
 }
 
-/// The writes are pruned at level 2, and a hold before them is released at `level`.
-fn assert_reverted_write_outlasts_its_hold(level: u32) {
+/// The writes are pruned at level 2, and a hold before them is released after the migration.
+#[test]
+fn diff_has_a_reverted_write_after_a_hold_between_its_versions_is_released() {
     let mut harness = create_pinned_hole(2);
     harness.commit_change(FILE, Change::Truncate { size: 100 }).unwrap();
     let pin = harness.acquire_pin(FILE, Version(2)).unwrap();
@@ -305,22 +306,10 @@ fn assert_reverted_write_outlasts_its_hold(level: u32) {
         harness.acquire_pin(FILE, Version(version)).unwrap();
         harness.expire_history();
     }
-    harness.apply(Command::RaiseFeatureLevel { level }).unwrap();
+    harness.apply(Command::RaiseFeatureLevel { level: piecelog_proto::FORMAT_VERSION }).unwrap();
     harness.settle_sequence(pin);
     harness.expire_history();
     assert_ne!(diff_versions(&harness, 1, 4, 0), [], "the diff omits a write");
-}
-
-#[test]
-fn diff_has_a_reverted_write_after_a_hold_between_its_versions_is_released() {
-    assert_reverted_write_outlasts_its_hold(piecelog_proto::FORMAT_VERSION);
-}
-
-/// A known bug: the snapshots of feature level 2 keep no trace of that write.
-#[test]
-#[should_panic(expected = "the diff omits a write")]
-fn diff_has_a_reverted_write_after_a_hold_is_released_at_level_2() {
-    assert_reverted_write_outlasts_its_hold(2);
 }
 
 /// A known bug: a block records at most 16,384 separate ranges.

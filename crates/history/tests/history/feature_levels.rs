@@ -1,60 +1,114 @@
 //! Logged commands must keep their effect, or a replay could refer to pieces that are reclaimed.
+//!
+//! The archive holds the first 400 commands of about 100 of these tests at the feature levels 0 to 3,
+//! and the snapshots that the last release of format 3 built from them. Never regenerate it.
 
-use piecelog_history::{Command, HistoryOptions};
-use piecelog_proto::checksum::compute_checksum;
-use piecelog_proto::log::{Change, VersionSelector};
-use piecelog_proto::{ByteRange, FileId};
+use std::process;
 
-use crate::harness::*;
+use bytes::Bytes;
+use minicbor::data::Token;
+use piecelog_history::{Command, HistoryOptions, LogState};
+use piecelog_legacy::ValueKind;
+use piecelog_proto::FORMAT_VERSION;
+use piecelog_proto::codec::compact;
+use serde::Deserialize;
 
-/// The result of the same commands with release 0.1.0.
-const RELEASED_CHECKSUM: u32 = 3_870_038_375;
+use crate::harness::GROUP;
+
+const ARCHIVE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/releases/97b0e16.tar.xz");
+const TRACE_COUNT: usize = 105;
+
+#[derive(Deserialize)]
+struct Trace {
+    name: String,
+    options: RecordedOptions,
+    /// Each part of the log, and the snapshot that follows it.
+    parts: Vec<(Bytes, Bytes)>,
+}
+
+/// Declares the recorded fields of [`HistoryOptions`], in their recorded order.
+macro_rules! define_recorded_options {
+    ($($field:ident: $type:ty),*) => {
+        #[derive(Deserialize)]
+        struct RecordedOptions { $($field: $type),* }
+
+        impl RecordedOptions {
+            fn create_state(&self) -> LogState {
+                let mut options = HistoryOptions::default();
+                $(options.$field = self.$field;)*
+                LogState::new(GROUP, options)
+            }
+        }
+    };
+}
+
+define_recorded_options!(
+    block_bytes: u32, result_retention: std::time::Duration, max_lease_count: usize,
+    max_results_per_lease: usize, max_settled_ranges: usize, max_index_bytes: u64,
+    max_unpacked_entries: u64, death_queue_length: u64, maintenance_budget: usize,
+    max_command_units: usize, max_step_entries: usize, max_analysis_rows: u32,
+    max_rewind_entries: usize, max_plan_runs: usize, pack_bytes: usize, max_inline_bytes: u64
+);
+
+/// Returns the snapshot of a replica that restores the snapshot after `restored_count` parts of
+/// `trace`, replays the others, and is then migrated.
+fn migrate_replica(trace: &Trace, restored_count: usize) -> Vec<u8> {
+    let mut state = trace.options.create_state();
+    let (restored, replayed) = trace.parts.split_at(restored_count);
+    if let Some((_, snapshot)) = restored.last() {
+        state.restore_chunk(snapshot).expect(&trace.name);
+        state.validate_snapshot().expect(&trace.name);
+    }
+    for mut commands in replayed.iter().map(|(commands, _)| &commands[..]) {
+        while !commands.is_empty() {
+            _ = state.apply(ValueKind::LogCommand.take_record(&mut commands).expect(&trace.name));
+        }
+    }
+    state.apply(Command::RaiseFeatureLevel { level: FORMAT_VERSION }).unwrap();
+    // The packing of index entries is not replicated, and a restored snapshot normalizes it.
+    let mut copy = trace.options.create_state();
+    state.create_snapshot().for_each(|chunk| copy.restore_chunk(&chunk).unwrap());
+    copy.create_snapshot().flatten().collect()
+}
+
+/// Omits the messages of stored errors, which a release may reword.
+fn list_tokens(snapshot: &[u8]) -> Vec<Token<'_>> {
+    let mut tokens = Vec::new();
+    let mut input = minicbor::decode::Tokenizer::new(snapshot).map(Result::unwrap);
+    while let Some(token) = input.next() {
+        if token == Token::String("message") {
+            input.next();
+        }
+        tokens.push(token);
+    }
+    tokens
+}
 
 #[test]
-#[ignore = "the checksum covers the encoding of format 1"]
-fn first_feature_level_gives_the_snapshots_of_the_first_release() {
-    let options =
-        HistoryOptions { block_bytes: 256, maintenance_budget: 200, ..Default::default() };
-    let mut harness = Harness::at_first_feature_level(options);
-    let mut checksum = 0;
-    for step in 1..3000_u64 {
-        let offset = step * step * 7919 % 4001;
-        let range = ByteRange::new(offset, offset + 1 + step * 31 % 29);
-        let (version, record) = (harness.get_floor(FILE), harness.create_record(&[range.into()]));
-        let change = match step % 397 {
-            100 => Change::Truncate { size: offset },
-            200 => Change::Restore { selector: VersionSelector::Number(version), fence: false },
-            300 => Change::Replace { record, size: offset },
-            _ => create_write(record),
-        };
-        let latest = harness.commit_change(FILE, change).unwrap().version;
-        let target = FileId(step + 1);
-        match step % 53 {
-            10 => {
-                _ = harness
-                    .apply(Command::CloneFile {
-                        source: FILE.id,
-                        version,
-                        target,
-                        retention: RETENTION,
-                    })
-                    .unwrap()
-            }
-            20 | 30 if range.end <= harness.state.get_file_status(FILE.id).unwrap().size => {
-                let image = harness.create_record(&[range.into()]);
-                harness
-                    .commit_image(
-                        FILE,
-                        latest,
-                        vec![ByteRange::new(offset / 256 * 256, range.end)],
-                        &image,
-                    )
-                    .unwrap();
-            }
-            40 => harness.delete_file(FileId(target.0 - 30)),
-            _ => harness.advance_clock_once(step % 20),
+fn replayed_and_restored_replicas_of_a_release_migrate_to_the_same_state() {
+    let output = process::Command::new("tar").args(["-xJOf", ARCHIVE]).output().unwrap();
+    let (mut input, mut trace_count) = (&output.stdout[..], 0);
+    while !input.is_empty() {
+        let trace: Trace = compact::take(&mut input).unwrap();
+        let expected = migrate_replica(&trace, trace.parts.len());
+        let expected = list_tokens(&expected);
+        for restored_count in 0..trace.parts.len() {
+            let actual = migrate_replica(&trace, restored_count);
+            let actual = list_tokens(&actual);
+            let index =
+                actual.iter().zip(&expected).take_while(|(left, right)| left == right).count();
+            let show_difference = |tokens: &[Token]| {
+                format!("{:?}", &tokens[index.saturating_sub(8)..tokens.len().min(index + 2)])
+            };
+            assert!(
+                actual == expected,
+                "{}: the replay gives {}, but the release's snapshot {}",
+                trace.name,
+                show_difference(&actual),
+                show_difference(&expected)
+            );
         }
-        checksum ^= compute_checksum(&Vec::from_iter(harness.state.create_snapshot().flatten()));
+        trace_count += 1;
     }
-    assert_eq!(checksum, RELEASED_CHECKSUM);
+    assert_eq!(trace_count, TRACE_COUNT);
 }

@@ -6,6 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use piecelog_admin::verify_raft_files;
 use piecelog_proto::checksum::compute_checksum;
+use piecelog_proto::codec::compact;
 use piecelog_proto::{ErrorKind, FORMAT_VERSION};
 use piecelog_runtime::{FileSystem, OpenMode};
 use piecelog_server::{Node, NodeError, NodeOptions};
@@ -221,7 +222,6 @@ fn a_node_recovers_from_damage_to_any_control_file() {
 }
 
 #[test]
-#[ignore = "the label must have the layout of format 1"]
 fn a_label_of_format_version_1_is_raised_on_a_full_disk() {
     run_cluster(3, async |cluster, _| {
         cluster.cut_power(0);
@@ -231,11 +231,16 @@ fn a_label_of_format_version_1_is_raised_on_a_full_disk() {
         let length = file.get_metadata().await.unwrap().length as usize;
         let expected = file.read_at(0, length).await.unwrap();
         assert_eq!(expected[8..12], FORMAT_VERSION.to_le_bytes(), "an earlier release accepts it");
-        let mut content = expected[..length - 4].to_vec();
-        content[8] = 1;
+        let (config, formation_id) = (&cluster.configs.nodes[0], cluster.get_map().formation_id);
+        let label = (config.cluster.cluster_id, &config.name, config.roles, Some(formation_id));
+        let mut content =
+            [&b"PLGLABEL"[..], &1_u32.to_le_bytes(), &compact::encode(&label)].concat();
         content.extend(compute_checksum(&content).to_le_bytes());
+        // The simulated disk allocates single bytes, so this is the unused part of the label's block.
+        let capacity_bytes = disk.count_used_bytes();
+        file.set_length(content.len() as u64).await.unwrap();
         file.write_and_sync_at(0, vec![content.into()]).await.unwrap();
-        disk.update_faults(|faults| faults.capacity_bytes = 0);
+        disk.update_faults(|faults| faults.capacity_bytes = capacity_bytes);
         cluster.start_nodes([0]).await;
         assert_eq!(open_label().await.unwrap().read_at(0, length).await.unwrap(), expected);
         disk.update_faults(|faults| faults.capacity_bytes = 1 << 40);

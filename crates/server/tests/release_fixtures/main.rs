@@ -2,10 +2,17 @@
 //!
 //! `scripts/create_release_fixture.py` creates the archives in `releases/`. Never regenerate one.
 #![expect(clippy::unwrap_used, reason = "the helpers of tests fail by panicking")]
-#![allow(clippy::disallowed_methods, reason = "this test does not run in the simulator")]
+#![allow(
+    clippy::disallowed_methods,
+    reason = "the archives are files, and one test uses real disks"
+)]
+
+mod added_fields;
+mod migration;
+mod simulated_cluster;
 
 use std::collections::BTreeMap;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::Arc;
 use std::time::Duration;
@@ -15,6 +22,7 @@ use async_trait::async_trait;
 use parking_lot::Mutex;
 use piecelog_client::{Client, ClientOptions, ErrorKind, Version, VersionSelector, load_config};
 use piecelog_proto::FORMAT_VERSION;
+use piecelog_rpc::Secret;
 use piecelog_runtime::{Environment, Listener, Network, Stream};
 use piecelog_server::{Node, NodeConfig, NodeOptions};
 use ring::digest::{SHA256, digest};
@@ -25,12 +33,30 @@ use tokio::time::{Instant, sleep};
 const ARCHIVE_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/releases");
 const TIMEOUT: Duration = Duration::from_secs(120);
 
-#[derive(Deserialize)]
+/// The earlier archives record only `versions`.
+#[derive(Clone, Default, Deserialize)]
+#[serde(default)]
 struct Manifest {
     versions: Vec<ExpectedVersion>,
+    tokens: Vec<ExpectedToken>,
+    settings: Vec<ExpectedSettings>,
+    change_times_ns: BTreeMap<PathBuf, i64>,
 }
 
-#[derive(Deserialize)]
+#[derive(Clone, Deserialize)]
+struct ExpectedToken {
+    name: String,
+    token: Secret,
+    is_revoked: bool,
+}
+
+#[derive(Clone, Deserialize)]
+struct ExpectedSettings {
+    max_index_bytes: u64,
+    replacement_seconds: u64,
+}
+
+#[derive(Clone, Deserialize)]
 struct ExpectedVersion {
     /// `PATH` or `PATH@SELECTOR`.
     path: String,
@@ -65,6 +91,10 @@ fn extract_archive(archive: &Path) -> TempDir {
     directory
 }
 
+fn load_manifest(directory: &Path) -> Manifest {
+    toml::from_str(&fs::read_to_string(directory.join("expected.toml")).unwrap()).unwrap()
+}
+
 /// Runs `scenario` on the cluster in `directory`, and then stops the nodes abruptly.
 fn run_cluster(directory: &Path, scenario: impl AsyncFnOnce(&Client)) {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
@@ -80,16 +110,16 @@ fn run_cluster(directory: &Path, scenario: impl AsyncFnOnce(&Client)) {
             let node = Node::start(environment.clone(), config, NodeOptions::default()).await;
             nodes.push(node.unwrap());
         }
-        wait_until_ready(&nodes).await;
+        wait_until_ready(&Vec::from_iter(&nodes)).await;
         let access = load_config(Some(&directory.join("client.toml"))).unwrap();
         let client = Client::connect(environment, access, ClientOptions::default()).await.unwrap();
         scenario(&client).await;
     });
 }
 
-async fn wait_until_ready(nodes: &[Node]) {
+async fn wait_until_ready(nodes: &[&Node]) {
     let deadline = Instant::now() + TIMEOUT;
-    while let Some(problem) = nodes.iter().flat_map(Node::list_problems).next() {
+    while let Some(problem) = nodes.iter().flat_map(|node| node.list_problems()).next() {
         assert!(Instant::now() < deadline, "{problem}");
         sleep(Duration::from_millis(50)).await;
     }
@@ -145,8 +175,7 @@ fn released_data_opens_whole_and_accepts_writes() {
         eprintln!("opening {archive:?}");
         let temporary_directory = extract_archive(&archive);
         let directory = temporary_directory.path();
-        let text = fs::read_to_string(directory.join("expected.toml")).unwrap();
-        let mut manifest: Manifest = toml::from_str(&text).unwrap();
+        let mut manifest = load_manifest(directory);
         run_cluster(directory, async |client| {
             verify_versions(client, &manifest).await;
             verify_metadata(client, "/snapshot").await;
