@@ -345,8 +345,14 @@ impl File {
     fn _set_writer_lock(&self, py: Python<'_>, is_locked: bool) -> PyResult<()> {
         let mode = if is_locked { LockMode::Shared } else { LockMode::Unlocked };
         let (owner, process_id) = (WRITER_LOCK_OWNER, process::id());
-        let lock =
-            Lock { kind: LockKind::Fcntl, owner, process_id, range: WRITER_LOCK_RANGE, mode };
+        let lock = Lock {
+            kind: LockKind::Fcntl,
+            owner,
+            process_id,
+            range: WRITER_LOCK_RANGE,
+            mode,
+            is_ofd_wait: false,
+        };
         run_detached(py, || {
             self.handle.run_operation(async |file| file.set_lock(lock, future::ready(())).await)
         })?;

@@ -19,7 +19,7 @@ use tokio::time::{Instant, timeout};
 
 use crate::config::load_config_again;
 use crate::lease::classify_failed_change;
-use crate::locks::list_bound_leases;
+use crate::locks::RequiredLocks;
 use crate::observations::ObservedPaths;
 use crate::session::Session;
 use crate::{ClientOptions, File, Observations, Snapshot};
@@ -261,21 +261,31 @@ impl Client {
         self.send_change(change, |request| ChangeNamespaceIf { request, options }).await
     }
 
-    /// Like [`Self::change_namespace_if`], but fails with `Fenced` if the bound lease of one of
-    /// `locked_files` ends before the request arrives. Below format version 3, it checks no lease.
-    pub async fn change_namespace_under_leases(
+    /// Like [`Self::change_namespace_if`], but fails with `Fenced` if one of `locks` is revoked before
+    /// the request arrives.
+    pub async fn change_namespace_under_locks(
         &self,
         change: NamespaceChange,
         options: ChangeOptions,
-        locked_files: &[File],
+        locks: &RequiredLocks,
     ) -> Result<Entry> {
-        let leases = list_bound_leases(locked_files);
-        if leases.is_empty() || !self.router().get_map().has_format_version(3) {
-            return self.change_namespace_if(change, options).await;
+        let deadline = self.session.compute_deadline();
+        loop {
+            let (leases, options) = (locks.list_leases().await?, options.clone());
+            if leases.is_empty() {
+                return self.change_namespace_if(change, options).await;
+            }
+            let build_request = |request| ChangeUnderLeases {
+                request: ChangeNamespaceIf { request, options },
+                leases,
+            };
+            match self.send_change(change.clone(), build_request).await {
+                Err(error) if error.kind == ErrorKind::Fenced => {
+                    locks.prepare_repetition(deadline).await?;
+                }
+                result => return result,
+            }
         }
-        let build_request =
-            |request| ChangeUnderLeases { request: ChangeNamespaceIf { request, options }, leases };
-        self.send_change(change, build_request).await
     }
 
     /// Like [`Self::lookup`], but also returns the mode and the modification time.

@@ -3,11 +3,12 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use piecelog_proto::log::{FileStatus, LeaseHandle, RequestHeader, VersionSelector};
-use piecelog_proto::{Error, ErrorKind, FileKey, GroupId, Request, Result, Version, format_error};
+use piecelog_proto::log::{FileStatus, RequestHeader, VersionSelector};
+use piecelog_proto::{Error, ErrorKind, FileKey, Request, Result, Version};
 use tokio::time::Instant;
 
 use crate::lease::{Lease, LeaseError, SequenceGuard};
+use crate::locks::RequiredLocks;
 use crate::observations::{LogicalTime, Observations, TagState};
 use crate::session::Session;
 
@@ -17,16 +18,13 @@ pub struct File {
     pub(crate) session: Arc<Session>,
     pub(crate) key: FileKey,
     fence_count: Arc<AtomicU64>,
-    /// The only lease that the handle may use. See [`Self::bind_lease`].
-    pub(crate) bound_lease: Option<Arc<Lease>>,
-    /// The leases without which its writes fail. See [`Self::require_leases`].
-    pub(crate) required_leases: Vec<(GroupId, LeaseHandle)>,
+    pub(crate) required_locks: RequiredLocks,
 }
 
 impl File {
     pub(crate) fn new(session: Arc<Session>, key: FileKey, fence_count: u64) -> Self {
         let fence_count = Arc::new(fence_count.into());
-        Self { session, key, fence_count, bound_lease: None, required_leases: Vec::new() }
+        Self { session, key, fence_count, required_locks: RequiredLocks::default() }
     }
 
     pub fn key(&self) -> FileKey {
@@ -93,13 +91,7 @@ impl File {
     }
 
     pub(crate) async fn acquire_lease(&self, deadline: Instant) -> Result<Arc<Lease>> {
-        match &self.bound_lease {
-            None => self.session.leases.acquire_lease(self.key.group, deadline).await,
-            Some(lease) if lease.is_ended() => {
-                Err(format_error!(Fenced, "lease {} has ended, and its locks with it", lease.id))
-            }
-            Some(lease) => Ok(lease.clone()),
-        }
+        self.session.leases.acquire_lease(self.key.group, deadline).await
     }
 
     /// Sends a request that takes effect once, and repeats it under a new lease if necessary.

@@ -127,8 +127,15 @@ impl File {
         change: Change,
         deadline: Instant,
     ) -> Result<CommitResult, LeaseError> {
+        // Only a commit that requires locks can be declined, so no other copies its change.
+        while !self.required_locks.is_empty() {
+            match self.try_send_commit(lease, change.clone(), None, deadline).await? {
+                Some(result) => return Ok(result),
+                None => self.required_locks.prepare_repetition(deadline).await?,
+            }
+        }
         let result = self.try_send_commit(lease, change, None, deadline).await?;
-        result.ok_or_else(|| format_error!(Fenced, "the lease of a lock has ended").into())
+        result.ok_or_else(|| format_error!(Unavailable, "the log group declined the commit").into())
     }
 
     /// Returns `None` if the group has declined the commit.
@@ -140,12 +147,12 @@ impl File {
         deadline: Instant,
     ) -> Result<Option<CommitResult>, LeaseError> {
         // The commit itself proves that its own lease is active.
-        let own_lease = (lease.group, lease.get_handle());
-        let leases = self.required_leases.iter().copied().filter(|&other| other != own_lease);
+        let mut leases = self.required_locks.list_leases().await?;
+        leases.retain(|&other| other != (lease.group, lease.get_handle()));
         let build_request = |header| CommitRequest {
             commit: self.build_commit(header, change),
             inline_data,
-            leases: leases.collect(),
+            leases,
         };
         Ok(lease.send_request(deadline, build_request).await?.0)
     }

@@ -10,7 +10,7 @@ from contextlib import suppress
 from threading import Barrier
 
 import pytest
-from mount_calls import FLOCK_STRUCTURE, MIB, expect_error
+from mount_calls import FLOCK_STRUCTURE, MIB, expect_error, open_failing
 
 import piecelog
 
@@ -64,7 +64,7 @@ def test_expired_lock_forbids_changes_by_path(private_cluster, start_mount, lock
             second.write(b"second")
         finally:
             paused_mount.process.send_signal(signal.SIGCONT)
-        with path.open("r+b", buffering=0) as reopened:
+        with open_failing(path, "r+b", errno.ESTALE) as reopened:
             for change_file in (
                 lambda: path.open("wb"),
                 lambda: os.truncate(path, 0),
@@ -120,7 +120,7 @@ def test_valid_lock_on_the_written_file_hides_no_expired_lock(private_cluster, s
             paused_mount.process.send_signal(signal.SIGCONT)
         # The leases of the other log groups may have expired too, so this lock follows the pause.
         (other_mount.path / "data").write_bytes(b"new")
-        with (paused_mount.path / "data").open("r+b", buffering=0) as stream:
+        with open_failing(paused_mount.path / "data", "r+b", errno.ESTALE) as stream:
             with expect_error(errno.ESTALE):
                 stream.write(b"old")
             with expect_error(errno.ESTALE):

@@ -4,13 +4,14 @@ import errno
 import fcntl
 import json
 import os
+import re
 import signal
 import socket
 import struct
 import threading
 import tomllib
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, contextmanager, suppress
+from contextlib import ExitStack, contextmanager, nullcontext, suppress
 
 import pytest
 from cluster_fixtures import Cluster
@@ -74,18 +75,15 @@ class DelayingProxy:
 
 
 class CommitDelayingProxy(DelayingProxy):
-    """Delays the first commit once it is armed, and the renewals of one lease until its response.
-
-    That is the last lease of `lock_group` that was renewed before the commit.
+    """Once armed, delays the commits of one client, and its renewals in `lock_group` until the first
+    commit is answered.
     """
 
-    # The prefix of each of these bodies identifies its lease.
-    RENEW_LEASE, COMMITS, LEASE_PREFIX_LENGTH = 301, (303, 360, 362), 8
-    ACQUIRE_PIN = 304
+    RENEW_LEASE, COMMITS, ACQUIRE_PIN = 301, (303,), 304
 
     def __init__(self):
         super().__init__()
-        self.lock_group = self.lock_lease = self.commit_lease = None
+        self.lock_group = self.token = None
 
     def copy_bytes(self, source, destination):
         def send_frame(frame, event):
@@ -94,34 +92,33 @@ class CommitDelayingProxy(DelayingProxy):
             with suppress(OSError), send_lock:
                 destination.sendall(frame)
 
-        send_lock = threading.Lock()
+        send_lock, has_token = threading.Lock(), False
         with suppress(OSError):
             destination.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
             for method, call_id, frame in self.read_frames(source):
-                lease = frame[self.HEADER.size :][: self.LEASE_PREFIX_LENGTH]
-                event = None
-                if method in self.COMMITS and self.armed.is_set():
-                    self.armed.clear()
-                    self.commit_lease, self.held_call = lease, (destination, call_id)
-                    if method == self.ACQUIRE_PIN:
-                        # The pin uses the lock's lease. A renewal names its group before its lease.
-                        self.lock_lease = bytes([self.lock_group]) + lease[:-1]
+                has_token, event = has_token or self.token and self.token in frame, None
+                if has_token and method in self.COMMITS and self.armed.is_set():
+                    self.held_call, event = self.held_call or (destination, call_id), self.released
                     self.held.set()
-                elif method == self.RENEW_LEASE and lease[0] == self.lock_group:
-                    if not self.held.is_set():
-                        self.lock_lease = lease
-                    elif lease == self.lock_lease:
-                        event = self.answered
+                elif has_token and method == self.RENEW_LEASE and self.held.is_set():
+                    event = self.answered if b"group" + bytes([self.lock_group]) in frame else None
                 elif (source, call_id) == self.held_call:
                     self.answered.set()
-                if method in self.COMMITS and lease == self.commit_lease:
-                    event = self.released
                 if event:
                     threading.Thread(target=send_frame, args=(frame, event), daemon=True).start()
                 else:
                     send_frame(frame, None)
         with suppress(OSError):
             destination.shutdown(socket.SHUT_WR)
+
+
+def start_delayed_mount(cluster, start_mount):
+    """Start a mount with a token of its own, by which the proxy recognizes its handshakes."""
+    token = cluster.run_command("token", "create", "delayed", "--role", "writer")
+    config = cluster.directory / "delayed.toml"
+    config.write_text(re.sub(r"(?m)^token = .*", f'token = "{token}"', cluster.config.read_text()))
+    cluster.proxy.token = token.encode()
+    return start_mount("--config", config, cluster=cluster)
 
 
 @pytest.fixture(scope="module")
@@ -212,7 +209,7 @@ def test_delayed_commit_under_an_expired_lock_has_no_effect(
         return json.loads(cluster.run_command("stat", f"/{name}", "--json"))["log_group"]
 
     cluster, proxy = commit_proxied_cluster, commit_proxied_cluster.proxy
-    mount = start_mount(cluster=cluster)
+    mount = start_delayed_mount(cluster, start_mount)
     other_mount = start_mount(cluster=cluster)
     proxy.lock_group = create_file("db")
     name = next(name for name in map(str, range(100)) if create_file(name) != proxy.lock_group)
@@ -235,6 +232,9 @@ def test_delayed_commit_under_an_expired_lock_has_no_effect(
         finally:
             proxy.released.set()
             proxy.answered.set()
+        result.exception()
+        with expect_error(errno.ESTALE) if change in ("inline", "upload") else nullcontext():
+            journal.close()
     assert (other_mount.path / name).read_bytes() == b"new"
     assert result.exception().errno in (errno.ESTALE, errno.EIO)
 
@@ -243,7 +243,7 @@ def test_shared_lock_fails_if_it_expires_before_it_pins_a_version(
     commit_proxied_cluster, start_mount
 ):
     cluster, proxy = commit_proxied_cluster, commit_proxied_cluster.proxy
-    mount, other_mount = (start_mount(cluster=cluster) for _ in range(2))
+    mount, other_mount = start_delayed_mount(cluster, start_mount), start_mount(cluster=cluster)
     with (
         (other_mount.path / "db").open("wb", buffering=0) as successor,
         (mount.path / "db").open("rb") as reader,

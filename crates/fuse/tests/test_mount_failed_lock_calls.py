@@ -1,4 +1,4 @@
-"""Lock calls that fail with `EIO`."""
+"""Unlocks and downgrades that the cluster does not answer within `--timeout`."""
 
 import ctypes
 import errno
@@ -8,19 +8,14 @@ import socket
 import sqlite3
 import threading
 import time
-from contextlib import ExitStack, closing, contextmanager, suppress
+from contextlib import ExitStack, closing, contextmanager, nullcontext, suppress
 
 import pytest
 from cluster_fixtures import wait_until
 from mount_calls import FLOCK_STRUCTURE, expect_error
+from process_helpers import pause_cluster, pause_processes
 from test_mount_delayed_changes import CommitDelayingProxy, run_proxied_cluster
-from test_mount_lock_outages import (
-    fail_lock_call,
-    open_on_two_mounts,
-    pause_cluster,
-    pause_processes,
-    try_lock,
-)
+from test_mount_lock_outages import open_on_two_mounts, set_lock, try_lock
 
 PENDING_BYTE = 1 << 30
 SQLITE_DOWNGRADE = [(fcntl.F_WRLCK, PENDING_BYTE + 2), (fcntl.F_RDLCK, PENDING_BYTE + 2)]
@@ -53,6 +48,7 @@ def start_fault_at_sqlite_call(calls, start_fault):
         assert set_system_call(vfs, b"fcntl", call_fcntl) == 0
         stack.callback(set_system_call, vfs, b"fcntl", None)
         yield
+    assert calls == []
 
 
 @contextmanager
@@ -64,18 +60,21 @@ def connect_databases(*paths):
         yield connections
 
 
-def fail_commit(connection, calls, start_fault):
-    with start_fault_at_sqlite_call(calls, start_fault), pytest.raises(sqlite3.OperationalError):
+def interrupt_commit(connection, calls, start_fault):
+    # An unlock never fails, but the calls that follow the first one of a transaction do.
+    is_commit = calls[0] == SQLITE_DOWNGRADE[0]
+    expectation = nullcontext() if is_commit else pytest.raises(sqlite3.OperationalError)
+    with start_fault_at_sqlite_call(calls, start_fault), expectation:
         connection.execute("insert into t values(1)")
 
 
-def fail_commit_and_expire_lease(cluster, mount, connection, successor, calls):
+def interrupt_commit_and_expire_lease(cluster, mount, connection, successor, calls):
     def pause_nodes():
         node_pause.enter_context(pause_cluster(cluster))
 
     with ExitStack() as mount_pause:
         with ExitStack() as node_pause:
-            fail_commit(connection, calls, pause_nodes)
+            interrupt_commit(connection, calls, pause_nodes)
             mount_pause.enter_context(pause_processes(mount.process.pid))
         successor.executescript("begin exclusive; commit")
 
@@ -94,7 +93,7 @@ def test_failed_unlock_keeps_the_fence_of_an_expired_exclusive_lock(start_mount,
         open_on_two_mounts(start_mount, tmp_path, "2s") as (cluster, mount, stream, other),
         connect_databases(stream.name, other.name) as (connection, successor),
     ):
-        fail_commit_and_expire_lease(cluster, mount, connection, successor, SQLITE_UNLOCK)
+        interrupt_commit_and_expire_lease(cluster, mount, connection, successor, SQLITE_UNLOCK)
         check_journal_after_query(connection, successor, mount.path)
 
 
@@ -103,30 +102,24 @@ def test_failed_sqlite_downgrade_deletes_no_journal_of_another_mount(start_mount
     with run_proxied_cluster(tmp_path / "cluster", proxy, "60s") as cluster:
         mounts = start_mount("--timeout", "4s", cluster=cluster), start_mount(cluster=cluster)
         with connect_databases(*(mount.path / "db" for mount in mounts)) as (connection, successor):
-            fail_commit(connection, SQLITE_DOWNGRADE, cluster.proxy.armed.set)
+            interrupt_commit(connection, SQLITE_DOWNGRADE, cluster.proxy.armed.set)
             cluster.proxy.armed.clear()
             check_journal_after_query(connection, successor, mounts[0].path)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="its shared range has expired")
 def test_failed_unlock_of_the_pending_byte_stops_no_other_database(start_mount, tmp_path):
     with (
         open_on_two_mounts(start_mount, tmp_path, "2s") as (cluster, mount, stream, other),
         connect_databases(stream.name, other.name) as (connection, successor),
         connect_databases(mount.path / "unrelated") as (unrelated,),
     ):
-        fail_commit_and_expire_lease(
+        interrupt_commit_and_expire_lease(
             cluster, mount, connection, successor, [(fcntl.F_UNLCK, PENDING_BYTE)]
         )
-        for _ in range(10):
-            with suppress(sqlite3.OperationalError):
-                unrelated.execute("select * from t").fetchall()
-                return
-            time.sleep(0.5)
-    pytest.fail("each query of another database has failed")
+        unrelated.execute("insert into t values(1)")
+        assert connection.execute("select x from t").fetchall() == []
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="its process is fenced")
 def test_idle_connection_after_a_failed_commit_stops_no_other_database(start_mount, tmp_path):
     with run_proxied_cluster(tmp_path / "cluster", LockProxy(), "60s") as cluster:
         directory = start_mount("--timeout", "4s", cluster=cluster).path
@@ -134,16 +127,10 @@ def test_idle_connection_after_a_failed_commit_stops_no_other_database(start_mou
             connect_databases(directory / "db") as (connection,),
             connect_databases(directory / "unrelated") as (unrelated,),
         ):
-            fail_commit(connection, SQLITE_UNLOCK, cluster.proxy.armed.set)
+            interrupt_commit(connection, SQLITE_UNLOCK, cluster.proxy.armed.set)
             cluster.proxy.armed.clear()
-            with suppress(sqlite3.OperationalError):
-                unrelated.execute("insert into t values(1)")
-            connection.close()
-            unrelated.execute("insert into t values(2)")
-            rows = unrelated.execute("select x from t").fetchall()
-    if rows == [(2,)]:
-        pytest.fail("another database was writable only after the close of the failed connection")
-    assert rows == [(1,), (2,)]
+            unrelated.execute("insert into t values(1)")
+            assert unrelated.execute("select x from t").fetchall() == [(1,)]
 
 
 class LockProxy(CommitDelayingProxy):
@@ -190,10 +177,9 @@ def test_delayed_failed_lock_call_keeps_a_later_lock(start_mount, tmp_path, lock
             )
             wait_until(lambda: try_lock(stream))
             cluster.proxy.armed.set()
-            fail_lock_call(stream, lock_type, start=1)
+            set_lock(stream, lock_type, start=1)
             cluster.proxy.armed.clear()
-            with expect_error(errno.ESTALE):
-                (mounts[0].path / "other").touch()
+            (mounts[0].path / "other").touch()
             fcntl.lockf(stream, fcntl.LOCK_EX)
             cluster.proxy.send_held_frames()
             time.sleep(0.5)

@@ -157,19 +157,24 @@ def test_lock_keeps_the_version_that_its_process_has_passed_on(path, file, is_cl
 def test_read_of_another_thread_never_spans_the_versions_of_a_lock(path, file):
     def read_until_stopped():
         while not stop.is_set():
-            data = os.pread(reader.fileno(), size, 0)
-            assert (len(data), data[0]) == (size, data[-1])
+            try:
+                data = os.pread(reader.fileno(), size, 0)
+                assert (len(data), data[0], data[-1]) == (size, 0, 0)
+            except OSError as error:
+                assert error.errno == errno.ESTALE
             os.posix_fadvise(reader.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
 
     size, stop = 16 * MIB, Event()
     file.truncate(size)
-    with path.open("rb") as reader, path.open("rb") as other, ThreadPoolExecutor() as executor:
+    with path.open("rb") as reader, ThreadPoolExecutor() as executor:
+        reader.read(1)
         results = [executor.submit(read_until_stopped) for _ in range(2)]
         try:
             for index in range(1, 21):
                 file.writev([(0, bytes([index])), (size - 1, bytes([index]))])
-                fcntl.lockf(other, fcntl.LOCK_SH)
-                assert os.pread(reader.fileno(), 1, 0)[0] == index
+                with path.open("rb") as other:
+                    fcntl.lockf(other, fcntl.LOCK_SH)
+                    assert other.read(1)[0] == index
         finally:
             stop.set()
         for result in results:

@@ -24,6 +24,14 @@ try:
     fcntl.lockf(second, fcntl.LOCK_EX, 1, int(second_offset))
 except OSError as error:
     sys.exit(error.errno)"""
+READ_FIELD = "import h5py, sys; print(*h5py.File(sys.argv[1])['field'])"
+READ_UNTIL_LAST_STEP = """import contextlib, h5py, sys
+print(flush=True)
+first = 0
+while first < 20:
+    with contextlib.suppress(BlockingIOError), h5py.File(sys.argv[1]) as file:
+        first, second = file["field"]
+        assert first == second"""
 
 
 @pytest.mark.parametrize("flags", [0, fcntl.LOCK_NB])
@@ -40,12 +48,39 @@ def test_shared_flock_of_the_role_reader_excludes_a_writer(path, reader_mount, f
 
 
 @pytest.mark.parametrize("userblock_size", [0, 2048])
-def test_hdf5_reader_and_writer_never_conflict(paths, userblock_size):
+def test_hdf5_reader_is_refused_during_an_update_and_fails_no_writer(paths, file, userblock_size):
     with h5py.File(paths[0], "w", userblock_size=userblock_size) as writer:
-        writer["step"] = 1
-        writer.flush()
-        with h5py.File(paths[1]) as reader:
-            assert reader["step"][()] == 1
+        writer["field"] = [1, 1]
+    file.add_tag("first")
+    with h5py.File(paths[1]) as earlier_reader:
+        with h5py.File(paths[0], "r+") as writer:
+            writer["field"][0] = 2
+            writer.flush()
+            command = [sys.executable, "-c", READ_FIELD, paths[1]]
+            result = subprocess.run(command, capture_output=True, text=True, check=False)
+            assert "BlockingIOError" in result.stderr
+            with h5py.File(f"{paths[1]}@first") as reader:
+                assert list(reader["field"]) == [1, 1]
+            writer["field"][1] = 2
+        assert list(earlier_reader["field"]) == [1, 1]
+        assert subprocess.check_output(command, text=True) == "2 2\n"
+
+
+def test_concurrent_hdf5_readers_see_whole_updates_and_fail_no_writer(paths):
+    with h5py.File(paths[0], "w") as writer:
+        writer["field"] = [0, 0]
+    command = [sys.executable, "-c", READ_UNTIL_LAST_STEP, paths[1]]
+    with ExitStack() as stack:
+        readers = [stack.enter_context(subprocess.Popen(command, stdout=-1)) for _ in range(3)]
+        for reader in readers:
+            stack.callback(reader.kill)
+            reader.stdout.readline()
+        for step in range(1, 21):
+            with h5py.File(paths[0], "r+") as writer:
+                for index in range(2):
+                    writer["field"][index] = step
+                    writer.flush()
+        assert [reader.wait(120) for reader in readers] == [0] * 3
 
 
 def assert_deadlock_is_detected(paths, names, timeout=60):

@@ -8,35 +8,16 @@ import signal
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager, nullcontext, suppress
 from pathlib import Path
 from threading import Barrier, Event
 
 import pytest
 from cluster_fixtures import Cluster, wait_until
-from mount_calls import FLOCK_STRUCTURE, MIB, expect_error
+from mount_calls import FLOCK_STRUCTURE, MIB, expect_error, open_failing
+from process_helpers import pause_cluster, pause_processes
 
-
-def is_stopped(process_id):
-    return "\nState:\tT" in Path(f"/proc/{process_id}/status").read_text()
-
-
-@contextmanager
-def pause_processes(*process_ids):
-    try:
-        for process_id in process_ids:
-            os.kill(process_id, signal.SIGSTOP)
-        # All threads of a process continue to run until one has received the signal.
-        wait_until(lambda: all(map(is_stopped, process_ids)))
-        yield
-    finally:
-        for process_id in process_ids:
-            os.kill(process_id, signal.SIGCONT)
-
-
-def pause_cluster(cluster):
-    nodes = json.loads((cluster.directory / "cluster.json").read_text())["nodes"]
-    return pause_processes(*(node["pid"] for node in nodes))
+import piecelog
 
 
 def rename_during(directory, run_fault):
@@ -93,15 +74,14 @@ def open_on_two_mounts(start_mount, tmp_path, lease_timeout):
         yield cluster, mounts[0], *streams
 
 
-def fail_lock_call(stream, lock_type, start=0):
+def set_lock(stream, lock_type, start=0):
     """Use `F_SETLK`, because `lockf` would wait for the end of the outage even to unlock."""
-    with expect_error(errno.EIO):
-        fcntl.fcntl(stream, fcntl.F_SETLK, FLOCK_STRUCTURE.pack(lock_type, 0, start, 0, 0))
+    fcntl.fcntl(stream, fcntl.F_SETLK, FLOCK_STRUCTURE.pack(lock_type, 0, start, 0, 0))
 
 
 def unlock_during_restart(cluster, stream, start=0):
     cluster.stop()
-    fail_lock_call(stream, fcntl.F_UNLCK, start)
+    set_lock(stream, fcntl.F_UNLCK, start)
     cluster.start()
 
 
@@ -124,7 +104,8 @@ def test_failed_lock_call_leaves_no_expired_lock(start_mount, tmp_path, lock_typ
                 fcntl.lockf(stream, fcntl.LOCK_SH)
             with ExitStack() as mount_pause:
                 with pause_cluster(cluster):
-                    fail_lock_call(stream, lock_type)
+                    with nullcontext() if lock_type == fcntl.F_UNLCK else pytest.raises(OSError):
+                        set_lock(stream, lock_type)
                     mount_pause.enter_context(pause_processes(mount.process.pid))
                 fcntl.flock(successor, fcntl.LOCK_EX)
             with (mount.path / "other").open("r+b") as other:
@@ -140,18 +121,13 @@ def test_failed_unlock_is_repeated_and_keeps_a_later_lock(start_mount, tmp_path)
         assert not try_lock(successor, 1, 0)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="its owner has another range")
 def test_failed_unlock_of_one_of_two_ranges_is_repeated(start_mount, tmp_path):
     with open_on_two_mounts(start_mount, tmp_path, "60s") as (cluster, _, stream, successor):
         fcntl.lockf(stream, fcntl.LOCK_EX, 2, 0)
         unlock_during_restart(cluster, stream, start=1)
         wait_until(lambda: try_lock(stream, 1, 0))
-        is_released = try_lock(successor, 1, 1)
+        wait_until(lambda: try_lock(successor, 1, 1), timeout=20)
         assert not try_lock(successor, 1, 0)
-        fcntl.lockf(stream, fcntl.LOCK_UN, 1, 0)
-        wait_until(lambda: try_lock(successor), timeout=20)
-    if not is_released:
-        pytest.fail("the range stayed locked until its owner had unlocked the other")
 
 
 def test_applied_rename_under_an_expired_lock_fails_only_with_eio(private_cluster, start_mount):
@@ -170,25 +146,23 @@ def test_applied_rename_under_an_expired_lock_fails_only_with_eio(private_cluste
     assert errors <= {(errno.ESTALE, False), (errno.EIO, False), (errno.EIO, True)}
 
 
-def test_process_with_an_expired_lock_changes_no_other_file(private_cluster, start_mount):
+@pytest.mark.parametrize("lock", [fcntl.lockf, fcntl.flock])
+def test_user_with_a_revoked_lock_changes_no_other_file(private_cluster, start_mount, lock):
     paused_mount, other_mount = (start_mount(cluster=private_cluster) for _ in range(2))
     path = paused_mount.path / "db-journal"
     with (
         (paused_mount.path / "db").open("wb") as database,
         (other_mount.path / "db").open("wb") as successor,
-        path.open("w+b", buffering=0) as journal,
-        path.with_name("log").open("ab", buffering=0) as log,
+        open_failing(path, "w+b", errno.ESTALE) as journal,
+        open_failing(path.with_name("log"), "ab", errno.ESTALE) as log,
     ):
-        fcntl.lockf(database, fcntl.LOCK_EX)
+        lock(database, fcntl.LOCK_EX)
         fcntl.lockf(database, fcntl.LOCK_UN, 1)
         journal.write(b"old")
         path.with_name("empty").mkdir()
-        paused_mount.process.send_signal(signal.SIGSTOP)
-        try:
-            fcntl.lockf(successor, fcntl.LOCK_EX)
-        finally:
-            paused_mount.process.send_signal(signal.SIGCONT)
-        fcntl.lockf(successor, fcntl.LOCK_UN)
+        with pause_processes(paused_mount.process.pid):
+            lock(successor, fcntl.LOCK_EX)
+        lock(successor, fcntl.LOCK_UN)
         (other_mount.path / path.name).write_bytes(b"new")
         for change_journal in (
             lambda: journal.write(b"x"),
@@ -202,13 +176,13 @@ def test_process_with_an_expired_lock_changes_no_other_file(private_cluster, sta
             lambda: path.chmod(0),
             path.with_name("new").mkdir,
             path.with_name("empty").rmdir,
+            lambda: log.write(b"line"),
         ):
             with expect_error(errno.ESTALE):
                 change_journal()
         assert path.read_bytes() == b"new"
-        log.write(b"the lock has expired")
-        subprocess.check_call(["touch", path.with_name("other")])
-        fcntl.lockf(database, fcntl.LOCK_UN)
+        assert subprocess.call(["touch", path.with_name("other")]) == 1
+        lock(database, fcntl.LOCK_UN)
         journal.write(b"er")
     assert path.read_bytes() == b"newer"
 
@@ -247,18 +221,18 @@ def test_write_in_progress_does_not_commit_after_the_expiry_of_its_lock(start_mo
             cluster.kill_node(int(leader.removeprefix("node-")))
             fcntl.lockf(successor, fcntl.LOCK_EX)
             other_journal.write(b"new")
-        write.exception()
+        with nullcontext() if write.exception() is None else expect_error(errno.ESTALE):
+            journal.close()
         with (other_mount.path / "journal").open("rb") as reader:
             assert reader.read(3) == b"new"
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="a PID namespace needs root")
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="both have the process ID 0")
-def test_expired_lock_outside_the_pid_namespace_stops_no_other_process(
+def test_revoked_lock_outside_the_pid_namespace_stops_no_other_user(
     private_cluster, start_mount, tmp_path
 ):
     command = ["unshare", "--pid", "--mount-proc", "--kill-child", "piecelog", "mount"]
-    command += ["--allow-split-calls", tmp_path / "container"]
+    command += ["--allow-split-calls", "--allow-other", tmp_path / "container"]
     command[-1].mkdir()
     successor_path = start_mount(cluster=private_cluster).path / "db"
     with ExitStack() as stack:
@@ -269,13 +243,13 @@ def test_expired_lock_outside_the_pid_namespace_stops_no_other_process(
         successor = stack.enter_context(successor_path.open("wb"))
         wait_until((directory / "db").exists)
         fcntl.lockf(stack.enter_context((directory / "db").open("wb")), fcntl.LOCK_EX)
+        (directory / "shared").mkdir()
+        (directory / "shared").chmod(0o777)
         mount_id = int(Path(f"/proc/{launcher.pid}/task/{launcher.pid}/children").read_text())
         with pause_processes(mount_id):
             fcntl.lockf(successor, fcntl.LOCK_EX)
-        other = subprocess.run(["touch", directory / "other"], capture_output=True, check=False)
-    if b"Stale file handle" in other.stderr:
-        pytest.fail("the lock of another process has fenced `touch`")
-    assert other.returncode == 0
+        command, directory = ["mkdir", "other"], directory / "shared"
+        assert [subprocess.call(command, cwd=directory, user=user) for user in (0, 2001)] == [1, 0]
 
 
 def test_fstat_of_a_locked_file_works_without_the_root_group(start_mount, tmp_path):
@@ -331,3 +305,65 @@ def test_fstat_of_a_locked_file_works_without_the_root_group(start_mount, tmp_pa
         fcntl.flock(removed, fcntl.LOCK_EX)
         with expect_error(errno.EIO):
             os.fstat(removed.fileno())
+
+
+@pytest.mark.parametrize("is_requested", [False, True])
+def test_command_of_flock_continues_after_a_pause_unless_its_lock_was_requested(
+    private_cluster, start_mount, is_requested
+):
+    def start_job(mount, stdin):
+        script = "n=$(cat counter) && echo && read _; echo $((n + 1)) > counter"
+        command = ["flock", "lock", "sh", "-c", script]
+        return subprocess.Popen(command, cwd=mount.path, stdin=stdin, stdout=subprocess.PIPE)
+
+    paused_mount, other_mount = (start_mount(cluster=private_cluster) for _ in range(2))
+    (other_mount.path / "counter").write_text("0")
+    with start_job(paused_mount, subprocess.PIPE) as job:
+        job.stdout.readline()
+        # This lock has the same lease, and shows when that has ended.
+        with (paused_mount.path / "lock").open() as witness:
+            fcntl.lockf(witness, fcntl.LOCK_SH)
+            with pause_processes(paused_mount.process.pid):
+                with (other_mount.path / "lock").open("r+") as successor:
+                    fcntl.lockf(successor, fcntl.LOCK_EX)
+                if is_requested:
+                    with start_job(other_mount, subprocess.DEVNULL) as other_job:
+                        assert other_job.wait() == 0
+        job.communicate(b"\n")
+    assert (job.returncode != 0, (other_mount.path / "counter").read_text()) == (
+        is_requested,
+        "1\n",
+    )
+
+
+def test_unlinked_file_survives_a_pause_beyond_the_lease_timeout(private_cluster, start_mount):
+    paused_mount, other_mount = (start_mount(cluster=private_cluster) for _ in range(2))
+    with (
+        (paused_mount.path / "grid").open("w+b", buffering=0) as stream,
+        (other_mount.path / "lock").open("w") as successor,
+    ):
+        (other_mount.path / "grid").unlink()
+        # The pause lasts twice as long as this lock takes to expire.
+        with (paused_mount.path / "lock").open("w") as witness:
+            fcntl.flock(witness, fcntl.LOCK_EX)
+            with pause_processes(paused_mount.process.pid):
+                start_time = time.monotonic()
+                fcntl.flock(successor, fcntl.LOCK_EX)
+                time.sleep(time.monotonic() - start_time)
+            fcntl.flock(witness, fcntl.LOCK_UN)
+        stream.write(b"data")
+        assert os.pread(stream.fileno(), 4, 0) == b"data"
+
+
+def test_stopped_mount_holds_no_file(cluster, start_mount, file):
+    mount = start_mount()
+    with open(f"{mount.path}{file.path}", "rb"):
+        cluster.run_command("rm", file.path)
+    mount.stop()
+
+    def is_deleted():
+        with suppress(piecelog.NotFoundError):
+            return not file.stat()
+        return True
+
+    wait_until(is_deleted)

@@ -9,7 +9,7 @@ import sys
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from mount_calls import FLOCK_STRUCTURE
+from mount_calls import FLOCK_STRUCTURE, open_failing
 
 
 def test_range_locks_conflict_across_mounts(paths):
@@ -88,7 +88,7 @@ def test_killed_process_releases_its_lock(paths):
 
 
 def test_lock_of_a_new_descriptor_does_not_lift_the_fence_of_an_old_one(path, file):
-    with path.open("r+b", buffering=0) as old:
+    with open_failing(path, "r+b", errno.ESTALE) as old:
         file.restore(0, fence=True)
         with path.open("r+b", buffering=0) as new:
             fcntl.lockf(new, fcntl.LOCK_EX)
@@ -101,7 +101,7 @@ def test_lock_of_a_new_descriptor_does_not_lift_the_fence_of_an_old_one(path, fi
 def test_holder_whose_lease_expired_cannot_write(private_cluster, start_mount):
     paused_mount, other_mount = (start_mount(cluster=private_cluster) for _ in range(2))
     with (
-        (paused_mount.path / "grid").open("w+b", buffering=0) as first,
+        open_failing(paused_mount.path / "grid", "w+b", errno.ESTALE) as first,
         (other_mount.path / "grid").open("r+b", buffering=0) as second,
     ):
         fcntl.lockf(first, fcntl.LOCK_EX)

@@ -59,7 +59,6 @@ def test_lock_keeps_the_version_that_the_parent_reads_after_an_unlock(path, file
         assert prefix + reader.read(2) == b"old"
 
 
-@pytest.mark.skipif(os.geteuid() != 0, reason="fanotify needs root")
 @pytest.mark.parametrize("read_file", [read_with_sendfile, lambda file: os.pread(file, 3, 0)])
 @pytest.mark.parametrize("first_command", [["cat"], [sys.executable, "-c", LOCK_AND_READ, "0"]])
 def test_lock_keeps_the_version_whose_cached_pages_the_parent_has_read(
@@ -76,15 +75,17 @@ def test_lock_keeps_the_version_whose_cached_pages_the_parent_has_read(
         assert b"Stale file handle" in child.stderr
 
 
-def test_workers_that_read_only_under_locks_share_a_descriptor(path, file):
+def test_workers_share_a_descriptor_until_its_version_is_superseded(path, file):
     with path.open("rb") as reader:
-        for data in (b"one", b"two", b"six"):
-            file.write(0, data)
-            command = [sys.executable, "-c", LOCK_AND_READ, "0"]
-            assert subprocess.check_output(command, stdin=reader) == data
+        file.write(0, b"one")
+        command = [sys.executable, "-c", LOCK_AND_READ, "0"]
+        for _ in range(2):
+            assert subprocess.check_output(command, stdin=reader) == b"one"
+        file.write(0, b"two")
+        child = subprocess.run(command, stdin=reader, capture_output=True, check=False)
+        assert (child.stdout, b"Stale file handle" in child.stderr) == (b"", True)
 
 
-@pytest.mark.skipif(os.geteuid() != 0, reason="only root can follow the links of mappings")
 def test_lock_keeps_the_version_of_a_mapping_once_the_parent_has_read_it(path, file):
     def read_in_child():
         command = [sys.executable, "-c", LOCK_AND_READ, "0"]
@@ -92,7 +93,6 @@ def test_lock_keeps_the_version_of_a_mapping_once_the_parent_has_read_it(path, f
 
     file.write(0, b"one")
     with path.open("rb") as reader, mmap.mmap(reader.fileno(), 0, prot=mmap.PROT_READ) as mapping:
-        assert read_in_child().stdout == b"one"
         file.write(0, b"two")
         assert read_in_child().stdout == mapping[:] == b"two"
         file.write(0, b"six")

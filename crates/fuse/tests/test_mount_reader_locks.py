@@ -1,5 +1,6 @@
 """Locks of read-only descriptors beside older versions, new files and outages."""
 
+import errno
 import fcntl
 import mmap
 import os
@@ -8,23 +9,33 @@ import subprocess
 import sys
 import time
 from concurrent.futures import ThreadPoolExecutor, wait
-from contextlib import ExitStack
 
 import h5py
 import pytest
-from mount_calls import MIB, WITHOUT_FANOTIFY, copy_range
+from mount_calls import MIB, WITHOUT_FANOTIFY, expect_error, read_with_sendfile
+from process_helpers import pause_cluster
+
+LAUNCHERS = pytest.mark.parametrize("launcher", [[], WITHOUT_FANOTIFY], ids=["fanotify", "none"])
+
+
+def read_with_mapping(descriptor):
+    with mmap.mmap(descriptor, 0, access=mmap.ACCESS_READ) as mapping:
+        return mapping[:]
 
 
 @pytest.mark.parametrize("suffix", ["", "@"])
-def test_shared_lock_of_a_new_descriptor_advances_an_older_mapping(path, file, suffix):
+def test_read_of_an_older_version_fails_while_its_process_has_a_shared_lock(path, file, suffix):
     file.write(0, b"step-0")
     with path.open("rb") as reader, mmap.mmap(reader.fileno(), 0, prot=mmap.PROT_READ) as mapping:
-        assert mapping[:] == b"step-0"
+        assert os.pread(reader.fileno(), 6, 0) == b"step-0"
         for expected in (b"step-1", b"step-2"):
             file.write(0, expected)
             with open(f"{path}{suffix}", "rb") as lock_file:
                 fcntl.lockf(lock_file, fcntl.LOCK_SH)
-                assert mapping[:] == os.pread(reader.fileno(), 6, 0) == expected
+                assert lock_file.read() == expected
+                with expect_error(errno.ESTALE):
+                    os.pread(reader.fileno(), 6, 0)
+            assert mapping[:] == os.pread(reader.fileno(), 6, 0) == b"step-0"
 
 
 @pytest.mark.parametrize("name", ["grid", "new"])
@@ -36,14 +47,24 @@ def test_non_blocking_shared_flock_waits_for_the_creator_of_an_empty_file(paths,
         assert time.monotonic() - start_time > 0.9
 
 
-def test_hdf5_reader_of_an_empty_file_does_not_conflict_with_a_writer(paths):
+def test_hdf5_reader_of_an_empty_file_is_refused_and_leaves_no_lock(paths):
     os.utime(paths[0], (1, 1))
-    with paths[0].open("r+b") as writer, paths[1].open("rb") as lock_file:
-        fcntl.flock(writer, fcntl.LOCK_EX)
+    with paths[0].open("r+b") as writer:
         with pytest.raises(OSError, match="file signature not found"):
             h5py.File(paths[1])
+        fcntl.flock(writer, fcntl.LOCK_EX | fcntl.LOCK_NB)
         with pytest.raises(BlockingIOError):
-            fcntl.flock(lock_file, fcntl.LOCK_SH | fcntl.LOCK_NB)
+            h5py.File(paths[1])
+
+
+def test_slow_reader_of_an_empty_file_does_not_fail_an_hdf5_writer(paths):
+    """The reader keeps its lock for longer than the 250 ms that any non-blocking request waits."""
+    with paths[1].open("rb") as reader, ThreadPoolExecutor() as executor:
+        fcntl.flock(reader, fcntl.LOCK_SH | fcntl.LOCK_NB)
+        creation = executor.submit(lambda: h5py.File(paths[0], "w").close())
+        wait([creation], timeout=0.6)
+        fcntl.flock(reader, fcntl.LOCK_UN)
+        creation.result()
 
 
 @pytest.mark.parametrize("first_call", ["os.pread(0, 1, 0)", "pass"])
@@ -60,109 +81,72 @@ def test_lock_of_an_inherited_descriptor_keeps_the_version_of_the_parent(path, f
         assert b"Stale file handle" in child.stderr
 
 
-def test_sendfile_never_spans_the_versions_of_a_lock(path, file):
+@LAUNCHERS
+@pytest.mark.parametrize("read_file", [read_with_mapping, read_with_sendfile])
+def test_lock_keeps_the_version_of_a_reader_without_events(start_mount, file, launcher, read_file):
+    file.write(0, b"old")
+    with open(f"{start_mount(launcher=launcher).path}{file.path}", "rb") as reader:
+        subprocess.check_output(["cat"], stdin=reader)
+        content = read_file(reader.fileno())
+        file.write(0, b"new")
+        command = [sys.executable, "-c", "import fcntl; fcntl.lockf(0, fcntl.LOCK_SH)"]
+        assert subprocess.call(command, stdin=reader) == 1
+        assert read_file(reader.fileno()) == content == b"old"
+
+
+@LAUNCHERS
+def test_blocked_sendfile_keeps_its_version_and_delays_no_lock(start_mount, file, launcher):
     size = 8 * MIB
     file.write(0, b"a" * size)
+    path = start_mount(launcher=launcher).path / file.path[1:]
     sender, receiver = socket.socketpair()
-    with path.open("rb") as reader, ThreadPoolExecutor() as executor, sender, receiver:
-        transfer = executor.submit(os.sendfile, sender.fileno(), reader.fileno(), 0, size)
+    with (
+        path.open("rb") as source,
+        path.open("rb") as other,
+        ThreadPoolExecutor() as executor,
+        sender,
+        receiver,
+    ):
+        transfer = executor.submit(os.sendfile, sender.fileno(), source.fileno(), 0, size)
         transfer.add_done_callback(lambda _: sender.close())
         content = bytearray(receiver.recv(1))
         file.write(0, b"b" * size)
-        lock = executor.submit(fcntl.lockf, reader, fcntl.LOCK_SH)
-        wait([lock], timeout=0.5)
+        with expect_error(errno.ESTALE):
+            fcntl.lockf(source, fcntl.LOCK_SH)
+        fcntl.lockf(other, fcntl.LOCK_SH | fcntl.LOCK_NB)
+        assert other.read(1) == b"b"
         while data := receiver.recv(MIB):
             content += data
         assert content.count(b"a") == len(content) == size
-        lock.result()
-        assert reader.read(1) == b"b"
 
 
-@pytest.mark.skipif(os.geteuid() != 0, reason="fanotify needs root")
-def test_copy_that_begins_during_a_lock_returns_one_version(path, file):
-    size = 2 * MIB
-    file.write(0, b"a" * size)
-    sender, receiver = socket.socketpair()
-    with path.open("rb") as reader, ThreadPoolExecutor() as executor, sender, receiver:
-        transfer = executor.submit(os.sendfile, sender.fileno(), reader.fileno(), 0, size)
-        transfer.add_done_callback(lambda _: sender.close())
-        receiver.recv(1)
-        file.write(0, b"b" * (size + 1))
-        lock = executor.submit(fcntl.lockf, reader, fcntl.LOCK_SH)
-        wait([lock], timeout=0.3)
-        copy = executor.submit(copy_range, reader.fileno(), path, size - 1, MIB)
-        wait([copy], timeout=0.3)
-        while receiver.recv(MIB):
-            pass
-        lock.result()
-        assert copy.result() in (b"a", b"bb")
-
-
-@pytest.mark.parametrize("has_fanotify", [True, False])
-def test_sendfile_that_begins_during_a_lock_returns_one_version(start_mount, file, has_fanotify):
-    def start_transfer():
-        sender, receiver = map(stack.enter_context, socket.socketpair())
-        transfer = executor.submit(os.sendfile, sender.fileno(), reader.fileno(), 0, size)
-        transfer.add_done_callback(lambda _: sender.close())
-        wait([transfer], timeout=0.2)
-        return receiver
-
-    size = 2 * MIB
-    file.write(0, b"a" * size)
-    launcher = "strace -Dfq --seccomp-bpf -e fanotify_init -e inject=fanotify_init:error=EPERM"
-    mount = start_mount(launcher=[] if has_fanotify or os.geteuid() != 0 else launcher.split())
-    with (
-        open(f"{mount.path}{file.path}", "rb") as reader,
-        ThreadPoolExecutor() as executor,
-        ExitStack() as stack,
-    ):
-        first = start_transfer()
-        file.write(0, b"b" * size)
-        lock = executor.submit(fcntl.lockf, reader, fcntl.LOCK_SH)
-        wait([lock], timeout=0.2)
-        for receiver in (first, start_transfer()):
-            assert len(set(receiver.recv(size, socket.MSG_WAITALL))) == 1
-            wait([lock], timeout=0.2)
-        lock.result()
-
-
-def test_sendfile_at_any_time_of_a_lock_returns_one_version_without_fanotify(start_mount, file):
+@LAUNCHERS
+def test_sendfile_at_any_time_of_a_lock_returns_one_version(start_mount, file, launcher):
     def write_version(number):
         file.writev([(offset, bytes([number])) for offset in range(0, size, 4096)])
 
     size = 4 * MIB - 4095
     write_version(0)
-    path = start_mount(launcher=WITHOUT_FANOTIFY).path / file.path[1:]
-    with path.open("rb") as reader, ThreadPoolExecutor() as executor:
+    path = start_mount(launcher=launcher).path / file.path[1:]
+    with ThreadPoolExecutor() as executor:
         for number in range(1, 41):
-            write_version(number)
-            with open(os.memfd_create("output"), "rb") as output:
+            with path.open("rb") as reader, open(os.memfd_create("output"), "rb") as output:
+                write_version(number)
                 lock = executor.submit(fcntl.lockf, reader, fcntl.LOCK_SH)
                 time.sleep(number / 2000)
                 assert os.sendfile(output.fileno(), reader.fileno(), 0, size) == size
-                lock.result()
-                assert set(os.pread(output.fileno(), size, 0)[::4096]) in ({number - 1}, {number})
+                error = lock.exception()
+                assert error is None or error.errno == errno.ESTALE
+                expected = number - 1 if error else number
+                assert set(os.pread(output.fileno(), size, 0)[::4096]) == {expected}
 
 
-@pytest.mark.xfail(strict=True, raises=BlockingIOError, reason="it looks like a lock file")
-def test_statically_linked_reader_of_an_empty_file_does_not_block_an_hdf5_writer(paths):
-    with paths[1].open("rb") as reader:
-        fcntl.flock(reader, fcntl.LOCK_SH | fcntl.LOCK_NB)
-        h5py.File(paths[0], "w").close()
-
-
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the link count is unknown")
-def test_fstat_of_a_locked_file_works_without_any_node(private_cluster, start_mount):
+def test_fstat_of_a_locked_file_waits_without_any_node(private_cluster, start_mount):
     private_cluster.run_command("create", "/grid")
-    path = start_mount("--timeout", "8s", cluster=private_cluster).path / "grid"
-    with path.open("rb") as reader:
+    path = start_mount(cluster=private_cluster).path / "grid"
+    with path.open("rb") as reader, ThreadPoolExecutor() as executor:
         fcntl.lockf(reader, fcntl.LOCK_SH)
-        for index in range(3):
-            private_cluster.kill_node(index)
-        try:
-            assert os.fstat(reader.fileno()).st_size == 0
-        except OSError as error:
-            pytest.fail(f"fstat failed: {error}")
-        finally:
-            private_cluster.stop()
-            private_cluster.start()
+        with pause_cluster(private_cluster):
+            status = executor.submit(os.fstat, reader.fileno())
+            assert not wait([status], timeout=3).done
+        assert status.result().st_nlink == 1

@@ -4,7 +4,6 @@ import errno
 import fcntl
 import mmap
 import os
-import signal
 import sqlite3
 import subprocess
 import sys
@@ -13,6 +12,7 @@ from contextlib import closing, contextmanager
 
 import pytest
 from mount_calls import FLOCK_STRUCTURE, MIB, WITHOUT_PTRACE, expect_error, read_with_sendfile
+from process_helpers import pause_processes
 
 
 @contextmanager
@@ -47,7 +47,7 @@ def test_shared_lock_of_the_role_reader_conflicts_with_writers(path, reader_moun
 
 
 @pytest.mark.parametrize("lock_mode", [None, "rb", "r+b"], ids=["own", "reader", "writer"])
-def test_reads_of_the_process_reflect_the_writes_before_its_lock(path, file, lock_mode):
+def test_reads_of_the_process_reflect_the_writes_before_an_sqlite_lock(path, file, lock_mode):
     file.write(0, b"old")
     with (
         path.open("rb") as reader,
@@ -58,7 +58,7 @@ def test_reads_of_the_process_reflect_the_writes_before_its_lock(path, file, loc
         for data in (b"new", b"large" * MIB, b"other" * MIB, b"x"):
             file.truncate(0)
             file.write(0, data)
-            fcntl.lockf(other if lock_mode else reader, fcntl.LOCK_SH)
+            fcntl.lockf(other if lock_mode else reader, fcntl.LOCK_SH, 510, (1 << 30) + 2)
             assert mapping[:] == data[:1]
             assert read_with_sendfile(reader.fileno()) == data[:MIB]
             assert os.pread(reader.fileno(), 6 * MIB, 0) == data
@@ -72,11 +72,11 @@ def test_lock_keeps_selected_versions_and_the_versions_of_other_processes(path, 
         path.open("rb") as reader,
         open(f"{path}@1", "rb") as selected,
     ):
-        file.write(0, b"new")
+        file.write(0, b"new!")
         fcntl.lockf(selected, fcntl.LOCK_SH)
-        assert os.pread(reader.fileno(), 3, 0) == b"old"
+        assert os.fstat(reader.fileno()).st_size == 3
         fcntl.lockf(reader, fcntl.LOCK_SH)
-        assert (reader.read(), selected.read()) == (b"new", b"old")
+        assert (reader.read(), selected.read()) == (b"new!", b"old")
         assert process.communicate()[0] == b"old"
 
 
@@ -102,11 +102,8 @@ def test_lock_of_a_reopened_and_superseded_version_is_refused(paths, file):
 
 def lock_during_pause(stream, mount):
     """Lock `stream` exclusively, which waits until the lease of `mount` has expired."""
-    mount.process.send_signal(signal.SIGSTOP)
-    try:
+    with pause_processes(mount.process.pid):
         fcntl.lockf(stream, fcntl.LOCK_EX)
-    finally:
-        mount.process.send_signal(signal.SIGCONT)
 
 
 def test_expired_lock_keeps_its_version_and_stops_no_writer(private_cluster, start_mount):
@@ -181,14 +178,11 @@ def test_sqlite_reads_no_attached_database_under_an_expired_lock(
         with connect(paused_mount, mode) as reader:
             reader.execute("BEGIN")
             assert read_balance("main") == 100
-            paused_mount.process.send_signal(signal.SIGSTOP)
-            try:
+            with pause_processes(paused_mount.process.pid):
                 writer.executescript(
                     "BEGIN; UPDATE main.account SET balance = 0;"
                     "UPDATE b.account SET balance = 100; COMMIT"
                 )
-            finally:
-                paused_mount.process.send_signal(signal.SIGCONT)
             with pytest.raises(sqlite3.OperationalError, match="disk I/O error"):
                 read_balance("b")
             reader.rollback()

@@ -11,7 +11,7 @@ use piecelog_proto::cluster::{CounterSkip, RetentionPolicy};
 use piecelog_proto::codec::compact;
 use piecelog_proto::gateway::AddTimedPin;
 use piecelog_proto::log::inline::StorePack;
-use piecelog_proto::log::locks::SetLock;
+use piecelog_proto::log::locks::{ProbeSharedFlock, ReclaimLocks, SetLock};
 use piecelog_proto::log::pins::PinId;
 use piecelog_proto::log::{
     AcquirePin, Commit, CommitImage, CommitResult, LeaseHandle, LeaseSecret, PinnedVersion,
@@ -124,6 +124,10 @@ pub enum Command {
         change: VersionChange,
         max_version: Option<Version>,
     },
+    /// Gives [`Output::Pending`] if the lease has no lock of the owner afterwards.
+    ReclaimLocks(ReclaimLocks),
+    /// Gives [`Output::Tagged`], or [`Output::Pending`] if an exclusive `flock` is held.
+    ProbeSharedFlock(ProbeSharedFlock),
 }
 
 /// A commit whose record has no pieces, and whose runs refer to `data` as piece 0.

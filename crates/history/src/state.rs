@@ -133,6 +133,8 @@ impl LogState {
             Command::JoinCollectiveTag(request) => return self.join_collective_tag(&request),
             Command::RemoveTag(request) => return self.remove_tag(&request),
             Command::SetLock(request) => return self.set_lock(&request),
+            Command::ReclaimLocks(request) => return self.reclaim_locks(&request),
+            Command::ProbeSharedFlock(request) => return self.probe_shared_flock(request.file.id),
             Command::SetRetention(request) => return self.set_retention(&request),
             Command::AddTimedPin(request) => return self.add_timed_pin(&request),
         }

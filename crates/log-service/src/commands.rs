@@ -9,6 +9,7 @@ use piecelog_history::{Command, Output};
 use piecelog_proto::gateway::AddTimedPin;
 use piecelog_proto::limits::MAX_NAME_BYTES;
 use piecelog_proto::log::inline::StorePack;
+use piecelog_proto::log::locks::{ProbeSharedFlock, ReclaimLocks};
 use piecelog_proto::log::{
     AcquirePin, CloseLease, CommitImage, CommitResult, CreateHistory, DeleteHistories, LeaseHandle,
     OpenLease, PinnedVersion, RenewLease,
@@ -71,6 +72,13 @@ impl GroupRoutes<'_> {
         self.add_handler(handle_commit, |request| request.commit.file.group);
         self.add_handler(store_pack, |request| request.group);
         add_lease_requests!(self, AcquirePin, CommitImage, AddTag, RemoveTag, SetRetention);
+        add_lease_requests!(self, ReclaimLocks);
+        self.add_handler(
+            |group, request: ProbeSharedFlock, responder| {
+                group.propose_command(Command::ProbeSharedFlock(request), responder)
+            },
+            |request| request.file.group,
+        );
         self.add_handler(open_lease, |request| request.group);
         self.add_handler(renew_lease, |request| request.group);
         self.add_handler(close_lease, |request| request.group);

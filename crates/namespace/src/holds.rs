@@ -26,6 +26,10 @@ impl Holds {
         self.by_holder.keys().copied().collect()
     }
 
+    pub fn has_files(&self, holder: u64) -> bool {
+        self.by_holder.get(&holder).is_some_and(|held| !held.files.is_empty())
+    }
+
     /// Fails if `request` would take the holds of all holders together past their limits.
     pub(super) fn check_capacity(&self, request: &HoldFiles) -> Result<()> {
         let others = self.by_holder.iter().filter(|&(&holder, _)| holder != request.holder);

@@ -197,7 +197,10 @@ impl<'a> Controller<'a> {
             self.execute_command(RootCommand::Namespace(command)).await?;
         }
         for (holder, idle_time) in idle_times {
-            if idle_time > timeout {
+            if idle_time > timeout
+                && (idle_time > self.service.options.hold_timeout
+                    || !self.replica.read_state().namespace.holds.has_files(holder))
+            {
                 let command = NamespaceCommand::ExpireHolder { holder };
                 self.execute_command(RootCommand::Namespace(command)).await?;
             }

@@ -48,6 +48,8 @@ pub struct RootOptions {
     pub down_timeout: Duration,
     /// A preferred leader gets its groups back once it has been up for this long.
     pub leader_return_delay: Duration,
+    /// A silent mount keeps its open files for this long, or for the lease timeout if that is longer.
+    pub hold_timeout: Duration,
     /// The most entries in one page of a directory listing.
     pub max_page_length: usize,
     /// The number of namespace results that are kept for retries. It must be equal on all nodes.
@@ -60,6 +62,7 @@ impl Default for RootOptions {
             heartbeat_interval: Duration::from_millis(500),
             down_timeout: Duration::from_secs(3),
             leader_return_delay: Duration::from_secs(10),
+            hold_timeout: Duration::from_hours(24),
             max_page_length: 2048,
             max_result_count: 100_000,
         }

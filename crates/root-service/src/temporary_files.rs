@@ -24,6 +24,7 @@ const QUERY_LOCK: Lock = Lock {
     process_id: 0,
     range: WRITER_LOCK_RANGE,
     mode: LockMode::Exclusive,
+    is_ofd_wait: false,
 };
 
 impl RootService {

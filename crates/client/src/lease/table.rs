@@ -74,6 +74,10 @@ impl LeaseTable {
         join_all(calls).await;
     }
 
+    pub(crate) fn is_closed(&self) -> bool {
+        self.state.lock().is_closed
+    }
+
     fn find_lease(&self, group: GroupId) -> Result<LeaseLookup> {
         let state = self.state.lock();
         if state.is_closed {

@@ -110,11 +110,6 @@ impl Transaction {
         Ok(())
     }
 
-    /// Like [`File::require_leases`], for the commit of this transaction.
-    pub fn require_leases<'a>(&mut self, locked_files: impl IntoIterator<Item = &'a File>) {
-        self.builder.file = self.builder.file.require_leases(locked_files);
-    }
-
     /// Waits until all data is durable, and makes it the next version.
     pub async fn commit(self) -> Result<CommitResult> {
         Ok(self.try_commit().await?)

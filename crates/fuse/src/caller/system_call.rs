@@ -9,7 +9,7 @@ use std::time::Duration;
 use std::{fs, io};
 
 use piecelog_client::ByteRange;
-use tokio::task::{spawn_blocking, yield_now};
+use tokio::task::yield_now;
 
 use crate::caller::Caller;
 use crate::caller::memory::{CallerBuffers, read_words};
@@ -250,26 +250,6 @@ pub(crate) async fn is_renaming(thread_id: u32) -> bool {
         libc::SYS_renameat2,
     ];
     read_arguments(thread_id).await.is_ok_and(|(number, _)| RENAME_CALLS.contains(&number))
-}
-
-/// Returns the name of the library that has called the C library's function in which `thread_id` is
-/// blocked. That must have no stack frame, so that on x86-64 its return address is on top of the stack.
-pub(crate) async fn find_calling_library(thread_id: u32) -> Option<String> {
-    let parse_address = |text: &str| u64::from_str_radix(text.trim_start_matches("0x"), 16).ok();
-    read_arguments(thread_id).await.ok()?;
-    let stack_pointer = parse_address(read_call_line(thread_id).ok()?.split(' ').nth(7)?)?;
-    let address = read_words(thread_id, stack_pointer, 1).await.ok()?[0];
-    read_mappings(thread_id).await?.lines().find_map(|line| {
-        let (start, end) = line.split(' ').next()?.split_once('-')?;
-        let name = line.rsplit_once('/')?.1;
-        (parse_address(start)?..parse_address(end)?).contains(&address).then(|| name.to_owned())
-    })
-}
-
-async fn read_mappings(thread_id: u32) -> Option<String> {
-    // The read can wait for a page fault, which this process may have to serve.
-    let mappings = spawn_blocking(move || fs::read(format!("/proc/{thread_id}/maps"))).await;
-    Some(String::from_utf8_lossy(&mappings.ok()?.ok()?).into_owned())
 }
 
 /// Returns whether `thread_id` is known to request a lock for an open file description.

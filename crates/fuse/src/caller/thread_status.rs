@@ -92,15 +92,3 @@ pub(crate) fn count_cpu_ticks(thread_id: u32) -> io::Result<u64> {
     let fields = [StatField::UserTicks, StatField::SystemTicks];
     fields.into_iter().map(|field| read_stat_field(thread_id, field)).sum()
 }
-
-/// Returns whether `thread_id` has yet to begin its call, because another uses the descriptor's position.
-pub(crate) fn is_waiting_for_position(thread_id: u32) -> bool {
-    fs::read_to_string(format!("/proc/{thread_id}/wchan"))
-        .is_ok_and(|function| function.contains("fdget_pos"))
-}
-
-/// A process that has exited has none.
-pub(crate) fn list_threads(process_id: u32) -> impl Iterator<Item = u32> {
-    let entries = fs::read_dir(format!("/proc/{process_id}/task")).into_iter().flatten();
-    entries.filter_map(|entry| entry.ok()?.file_name().to_str()?.parse().ok())
-}

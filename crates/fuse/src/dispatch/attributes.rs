@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use fuser::asynchronous::AttrResponse;
+use fuser::asynchronous::{AttrResponse, RequestContext};
 use fuser::{Errno, FileHandle, INodeNo, SetAttr};
 use piecelog_client::EntryKind;
 use piecelog_proto::limits::MAX_FILE_BYTES;
@@ -12,8 +12,7 @@ use crate::caller::Caller;
 use crate::caller::helper_threads::is_own_thread;
 use crate::dispatch::Dispatcher;
 use crate::error::{Result, convert_error};
-use crate::files::ChangeGuard;
-use crate::files::handles::{Access, OpenFile};
+use crate::files::handles::OpenFile;
 use crate::kernel_cache::attributes::build_attributes;
 
 /// The kernel checks the attributes before each read of a pinned version. Only its link count changes.
@@ -43,17 +42,12 @@ impl Dispatcher {
         }
         let open_file = OpenFile::from_node(&node);
         let is_snapshot = open_file.as_ref().is_some_and(|file| file.is_snapshot());
-        // While a process locks an inherited descriptor, the mount must notice every other reader.
-        let is_cacheable = open_file.as_ref().is_some_and(|file| {
-            matches!(&file.access, Access::Snapshot(pinned)
-                if !pinned.readers.lock().has_lock_of_other_process(file.process_id))
-        });
+        let mut is_cacheable = false;
         let status = match open_file {
             Some(file) => {
-                if let (Access::Snapshot(pinned), true) = (&file.access, is_seek) {
-                    self.locks.pass_read_barrier(number, pinned, thread_id).await?;
-                }
-                if !is_seek {
+                if is_seek {
+                    is_cacheable = self.locks.check_pinned_read(&file, thread_id)?;
+                } else {
                     self.namespace.refresh_open_entry(number, &file).await?;
                     node = self.kernel.get_node(number)?;
                 }
@@ -75,17 +69,18 @@ impl Dispatcher {
             self.kernel.nodes.lock().get_node(number)?.record_entry(&node);
         }
         self.kernel.nodes.lock().get_node(number)?.reported_status = Some(status);
-        let ttl = if is_cacheable && is_seek { SNAPSHOT_ATTRIBUTE_TTL } else { Duration::ZERO };
+        let ttl = if is_cacheable { SNAPSHOT_ATTRIBUTE_TTL } else { Duration::ZERO };
         Ok(AttrResponse::new(ttl, build_attributes(&node, status)))
     }
 
     pub(crate) async fn set_attributes(
         &self,
-        thread_id: u32,
+        context: &RequestContext,
         number: INodeNo,
         changes: SetAttr,
         handle: Option<FileHandle>,
     ) -> Result<AttrResponse> {
+        let (thread_id, user_id) = (context.pid(), context.uid());
         let node = self.kernel.get_node(number)?;
         if node.selector.is_some() {
             return Err(Errno::EROFS);
@@ -100,21 +95,15 @@ impl Dispatcher {
             return Err(Errno::EPERM);
         }
         if let Some(size) = changes.size {
-            self.truncate_file(
-                self.kernel.identify_caller(thread_id, number),
-                number,
-                handle,
-                size,
-            )
-            .await?;
+            let caller = self.kernel.identify_caller(thread_id, number);
+            self.truncate_file(caller, user_id, number, handle, size).await?;
             self.kernel.cache.record_write(node.get_file_key()?, number, size).await;
         }
         let mode = changes.mode.map(|mode| mode.bits());
         // A truncation sets the time by itself.
         let time = changes.mtime.filter(|_| changes.size.is_none());
         if owner.is_some() || mode.is_some() || time.is_some() {
-            let change = self.namespace.store_attributes(number, owner, mode, time);
-            let node = self.locks.run_under_process_locks(thread_id, change).await?;
+            let node = self.namespace.store_attributes(user_id, number, owner, mode, time).await?;
             // After a later `ESTALE`, the kernel would repeat the change on another directory.
             if node.entry.kind == EntryKind::Directory {
                 let attributes = build_attributes(&node, Default::default());
@@ -127,6 +116,7 @@ impl Dispatcher {
     async fn truncate_file(
         &self,
         caller: Caller,
+        user_id: Option<u32>,
         number: INodeNo,
         handle: Option<FileHandle>,
         size: u64,
@@ -151,7 +141,6 @@ impl Dispatcher {
                 .await
                 .map_err(convert_error)?,
         };
-        let (file, locks) = self.locks.bind_change(caller.thread_id, &file).await?;
-        locks.run_change(async { file.truncate(size).await.map(drop).map_err(convert_error) }).await
+        self.locks.bind_change(user_id, &file).truncate(size).await.map(drop).map_err(convert_error)
     }
 }

@@ -33,7 +33,7 @@ use crate::files::writer::{WritePart, Writer};
 use crate::kernel_cache::KernelState;
 use crate::kernel_cache::attributes::VersionStatus;
 use crate::locks::Locks;
-use crate::locks::requests::{LockRequest, WHOLE_FILE};
+use crate::locks::requests::{LockRequest, WHOLE_FILE, convert_lock_type};
 use crate::namespace::Namespace;
 use crate::namespace::open_permissions::require_open_permission;
 
@@ -84,7 +84,6 @@ impl Dispatcher {
         if is_own_thread(thread_id) {
             return Ok(());
         }
-        self.kernel.record_cached_reads();
         let open_file = self.files.opens.get_item(handle)?;
         self.files.publish_writes(thread_id, number, &open_file).await;
         open_file.has_closed_descriptor.store(true, Ordering::SeqCst);
@@ -147,7 +146,7 @@ impl AsyncFilesystem for Dispatcher {
         handle: Option<FileHandle>,
         _kill_suid_gid: bool,
     ) -> Result<AttrResponse> {
-        self.set_attributes(context.pid(), number, changes, handle).await
+        self.set_attributes(context, number, changes, handle).await
     }
 
     async fn statfs(&self, _: &RequestContext, _: INodeNo) -> Result<StatfsResponse> {
@@ -156,7 +155,7 @@ impl AsyncFilesystem for Dispatcher {
 
     async fn mkdir(
         &self,
-        context: &RequestContext,
+        _: &RequestContext,
         parent: INodeNo,
         name: &OsStr,
         mode: Mode,
@@ -166,8 +165,7 @@ impl AsyncFilesystem for Dispatcher {
     ) -> Result<EntryResponse> {
         let path = self.namespace.build_path(parent, name)?;
         let directory = self.kernel.get_node(parent)?;
-        let creation = self.namespace.create_directory(&directory, path, mode, creator);
-        self.locks.run_under_process_locks(context.pid(), creation).await
+        self.namespace.create_directory(&directory, path, mode, creator).await
     }
 
     async fn create(
@@ -190,14 +188,10 @@ impl AsyncFilesystem for Dispatcher {
         let deadline = Instant::now() + self.client.options().timeout;
         let (node, flags, open) = loop {
             let (path, mut flags) = (self.namespace.build_path(parent, name)?, flags);
-            let creation = async {
-                self.namespace.link_backup(context.pid(), &path).await?;
-                self.namespace
-                    .create_file(&self.kernel.get_node(parent)?, path, mode, creator, exist_ok)
-                    .await
-            };
+            self.namespace.link_backup(context.pid(), context.uid(), &path).await?;
+            let directory = self.kernel.get_node(parent)?;
             let (mut node, is_new) =
-                self.locks.run_under_process_locks(context.pid(), creation).await?;
+                self.namespace.create_file(&directory, path, mode, creator, exist_ok).await?;
             if is_new {
                 // Others may have written to the file since its creation.
                 flags.0 &= !libc::O_TRUNC;
@@ -211,7 +205,7 @@ impl AsyncFilesystem for Dispatcher {
                     flags,
                 )?;
             }
-            match self.open_node(context.pid(), &mut node, flags).await {
+            match self.open_node(context, &mut node, flags).await {
                 // Another client has removed the file before its hold, and the kernel would retry only once.
                 Err(Errno::ENOENT) if Instant::now() < deadline => {}
                 Err(error) => return Err(self.namespace.request_new_lookup(&node, error)),
@@ -231,9 +225,7 @@ impl AsyncFilesystem for Dispatcher {
         let child = self.namespace.build_path(parent, name)?;
         let (path, tagged_file) =
             (child.path.clone(), self.namespace.hold_tagged_file(&child.path).await?);
-        let locked_files = self.locks.list_process_locks(context.pid());
-        let removal = self.namespace.remove_path(child, ExpectedEntry::AnyFile, locked_files);
-        self.locks.run_under_process_locks(context.pid(), removal).await?;
+        self.namespace.remove_path(context.uid(), child, ExpectedEntry::AnyFile).await?;
         if let Some(file) = tagged_file {
             self.namespace.removed_files.insert_file(context.pid(), path, file);
         }
@@ -246,12 +238,7 @@ impl AsyncFilesystem for Dispatcher {
             .namespace
             .directory_lookups
             .find_expected_entry(context.pid(), child.path.as_str());
-        let removal = self.namespace.remove_path(
-            child,
-            expected,
-            self.locks.list_process_locks(context.pid()),
-        );
-        self.locks.run_under_process_locks(context.pid(), removal).await
+        self.namespace.remove_path(context.uid(), child, expected).await
     }
 
     async fn rename(
@@ -266,9 +253,7 @@ impl AsyncFilesystem for Dispatcher {
     ) -> Result<()> {
         let source = self.namespace.build_path(parent, name)?;
         let target = self.namespace.build_path(new_parent, new_name)?;
-        let locked_files = self.locks.list_process_locks(context.pid());
-        let rename = self.namespace.rename_path(source, target, flags, locked_files);
-        self.locks.run_under_process_locks(context.pid(), rename).await
+        self.namespace.rename_path(context.uid(), source, target, flags).await
     }
 
     async fn opendir(&self, _: &RequestContext, _: INodeNo, _: OpenFlags) -> Result<OpenResponse> {
@@ -316,7 +301,7 @@ impl AsyncFilesystem for Dispatcher {
         {
             return Ok(OpenResponse::new(HELPER_HANDLE, HELPER_OPEN_FLAGS));
         }
-        self.open_number(context.pid(), number, flags).await
+        self.open_number(context, number, flags).await
     }
 
     async fn read(
@@ -337,7 +322,8 @@ impl AsyncFilesystem for Dispatcher {
             self.kernel.cache.record_page_read(key, number);
         }
         let caller = self.kernel.identify_caller(context.pid(), number);
-        let file = self.locks.table.select_read_handle(&open_file, handle, owner);
+        let file =
+            open_file.file.require_locks(self.locks.table.list_read_locks(key, handle, owner));
         let data = loop {
             match open_file.read_range(&file, caller, is_direct, offset, size.into()).await {
                 Err(error) if open_file.is_snapshot() => {
@@ -368,19 +354,11 @@ impl AsyncFilesystem for Dispatcher {
         data: WriteData,
         _: WriteFlags,
         flags: OpenFlags,
-        owner: Option<LockOwner>,
+        _: Option<LockOwner>,
     ) -> Result<u32> {
         let open_file = self.files.opens.get_item(handle)?;
         let (length, is_append) = (data.len() as u32, flags.0 & libc::O_APPEND != 0);
-        let file = async {
-            // An append overwrites nothing, and a process must be able to log that it has lost a lock.
-            let (file, locks) = if is_append {
-                (open_file.file.clone(), Default::default())
-            } else {
-                self.locks.bind_to_process_locks(context.pid(), &open_file.file).await?
-            };
-            Ok((self.locks.table.select_write_handle(&file, owner), locks))
-        };
+        let bind_file = || self.locks.bind_change(context.uid(), &open_file.file);
         let part = WritePart {
             caller: self.kernel.identify_caller(context.pid(), number),
             offset,
@@ -388,7 +366,7 @@ impl AsyncFilesystem for Dispatcher {
             is_append,
             cached_size: self.files.find_cached_size(open_file.file.key(), number)?,
         };
-        open_file.get_writer().ok_or(Errno::EBADF)?.write_part(file, part).await?;
+        open_file.get_writer().ok_or(Errno::EBADF)?.write_part(bind_file, part).await?;
         let end = offset + u64::from(length);
         self.files.record_write(open_file.file.key(), number, end).await;
         self.files.refresh_process(&open_file, if is_append { u64::MAX } else { end }).await;
@@ -408,10 +386,9 @@ impl AsyncFilesystem for Dispatcher {
             return Err(Errno::EOPNOTSUPP);
         }
         let (open_file, end) = (self.files.opens.get_item(handle)?, offset.saturating_add(length));
-        let file = self.locks.table.select_write_handle(&open_file.file, None);
-        let file = file.require_leases(&self.locks.list_process_locks(context.pid()));
-        let extension = self.files.extend_file(&file, end);
-        self.locks.run_under_process_locks(context.pid(), extension).await?;
+        self.files
+            .extend_file(&self.locks.bind_change(context.uid(), &open_file.file), end)
+            .await?;
         self.files.record_write(open_file.file.key(), number, end).await;
         self.files.refresh_process(&open_file, end).await;
         Ok(())
@@ -451,10 +428,10 @@ impl AsyncFilesystem for Dispatcher {
         let (source, target) =
             (self.files.opens.get_item(source)?, self.files.opens.get_item(target)?);
         let range = ByteRange::new(source_offset, source_offset.saturating_add(length));
-        let bound_target = self.locks.bind_change(context.pid(), &target.file);
+        let bound_target = self.locks.bind_change(context.uid(), &target.file);
         let byte_count = self
             .files
-            .copy_range(context.pid(), &source, range, bound_target, target_offset)
+            .copy_range(context.pid(), &source, range, &bound_target, target_offset)
             .await
             .inspect_err(|&error| {
                 target.get_writer().inspect(|writer| writer.record_failure(error));
@@ -519,9 +496,9 @@ impl AsyncFilesystem for Dispatcher {
             kind,
             owner,
             range,
-            lock_type,
+            mode: convert_lock_type(lock_type),
             process_id: 0,
-            is_ofd_wait: false,
+            user_id: context.uid(),
         };
         self.locks
             .find_lock_conflict(self.locks.resolve_lock_range(context.pid(), request).await?)
@@ -531,7 +508,7 @@ impl AsyncFilesystem for Dispatcher {
     async fn setlk(
         &self,
         context: &RequestContext,
-        number: INodeNo,
+        _: INodeNo,
         handle: FileHandle,
         owner: LockOwner,
         start: u64,
@@ -548,13 +525,13 @@ impl AsyncFilesystem for Dispatcher {
             kind,
             owner,
             range,
-            lock_type,
+            mode: convert_lock_type(lock_type),
             process_id,
-            is_ofd_wait: false,
+            user_id: context.uid(),
         };
         let request = self.locks.resolve_lock_range(context.pid(), request).await?;
         let _caller = self.kernel.cache.lookups.register_caller(context.pid());
-        self.locks.set_range_lock(context, number, request, !non_blocking).await
+        self.locks.set_range_lock(context, request, !non_blocking).await
     }
 
     async fn flock(
@@ -575,9 +552,9 @@ impl AsyncFilesystem for Dispatcher {
             kind,
             owner,
             range,
-            lock_type,
+            mode: convert_lock_type(lock_type),
             process_id,
-            is_ofd_wait: false,
+            user_id: context.uid(),
         };
         let _caller = self.kernel.cache.lookups.register_caller(context.pid());
         self.locks.set_flock(context, number, request, !non_blocking).await

@@ -1,8 +1,7 @@
 //! `open`, which involves all layers.
 
-use fuser::asynchronous::OpenResponse;
+use fuser::asynchronous::{OpenResponse, RequestContext};
 use fuser::{Errno, INodeNo, OpenFlags, TimeOrNow};
-use piecelog_client::File;
 
 use crate::dispatch::Dispatcher;
 use crate::error::Result;
@@ -14,7 +13,7 @@ impl Dispatcher {
     /// Opens the node `number`, which the kernel has looked up.
     pub(crate) async fn open_number(
         &self,
-        thread_id: u32,
+        context: &RequestContext,
         number: INodeNo,
         flags: OpenFlags,
     ) -> Result<OpenResponse> {
@@ -34,15 +33,14 @@ impl Dispatcher {
             && node.reported_status.is_some_and(|status| status.size == 0)
         {
             // The truncation creates no version, but `: > stamp` must still set the time.
-            match self.namespace.store_attributes(number, None, None, Some(TimeOrNow::Now)).await {
+            let time = Some(TimeOrNow::Now);
+            match self.namespace.store_attributes(context.uid(), number, None, None, time).await {
                 // Another machine has moved the file, and a reopen has no path to resolve again.
-                Err(Errno::ESTALE) if node.is_pinned.is_some() => {
-                    self.locks.confirm_locks(node.get_file_key()?).await?;
-                }
+                Err(Errno::ESTALE) if node.is_pinned.is_some() => {}
                 result => drop(result?),
             }
         }
-        let result = self.open_node(thread_id, &mut node, flags).await;
+        let result = self.open_node(context, &mut node, flags).await;
         let result = result.map_err(|error| self.namespace.request_new_lookup(&node, error));
         if matches!(result, Err(Errno::ESTALE)) && node.is_open() {
             // The kernel repeats the open once.
@@ -52,19 +50,19 @@ impl Dispatcher {
         self.kernel.nodes.lock().get_node(number)?.record_open(node);
         self.files.track_open(number, open.handle, flags).await?;
         drop(guard);
-        self.locks.advance_if_locked(&*self.files.opens.get_item(open.handle)?).await?;
+        self.locks.advance_if_locked(open.handle).await?;
         Ok(open.into_response())
     }
 
     /// Opens `node`, and records in it the open file that determines its attributes.
     pub(crate) async fn open_node(
         &self,
-        thread_id: u32,
+        context: &RequestContext,
         node: &mut Node,
         flags: OpenFlags,
     ) -> Result<NewOpen<'_>> {
-        let bind_change =
-            |file: File| async move { self.locks.bind_change(thread_id, &file).await };
-        self.files.open_file(thread_id, node, flags, bind_change).await
+        let key = node.get_file_key()?;
+        let list_locks = || self.locks.table.list_change_locks(context.uid(), &[key]);
+        self.files.open_file(context.pid(), node, flags, list_locks).await
     }
 }

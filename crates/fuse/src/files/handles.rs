@@ -19,12 +19,12 @@ use crate::caller::system_call::{Activity, find_activity, is_copy_shortened};
 use crate::error::{
     Result, convert_attempt_error, convert_error, convert_read_error, repeat_attempts,
 };
+use crate::files::Files;
 use crate::files::holds::Hold;
 use crate::files::parallel_readahead::ParallelReadahead;
 use crate::files::pending_version::PendingVersion;
 use crate::files::pinned_version::PinnedVersion;
 use crate::files::writer::Writer;
-use crate::files::{ChangeGuard, Files};
 use crate::kernel_cache::attributes::VersionStatus;
 use crate::kernel_cache::mount_root::MountRoot;
 use crate::kernel_cache::nodes::{Node, NodeOpen};
@@ -97,12 +97,6 @@ impl NodeOpen for OpenFile {
     fn get_inode_number(&self) -> INodeNo {
         self.inode_number
     }
-
-    fn record_cached_read(&self, process_id: u32) {
-        if let Access::Snapshot(pinned) = &self.access {
-            pinned.readers.lock().record_read(process_id);
-        }
-    }
 }
 
 impl OpenFile {
@@ -148,9 +142,6 @@ impl OpenFile {
         offset: u64,
         length: u64,
     ) -> Result<Bytes> {
-        if let Access::Snapshot(version) = &self.access {
-            version.record_reader(caller.thread_id);
-        }
         match &self.access {
             Access::Snapshot(version) if is_direct => {
                 version.use_version().read_range(offset, length).await
@@ -242,11 +233,10 @@ impl Files {
         thread_id: u32,
         source: &OpenFile,
         range: ByteRange,
-        target: impl Future<Output = Result<(File, impl ChangeGuard)>>,
+        target_file: &File,
         offset: u64,
     ) -> Result<u64> {
-        let (target, guard) = target.await?;
-        let attempt = || self.try_copy(thread_id, source, range, &target, offset, &guard);
+        let attempt = || self.try_copy(thread_id, source, range, target_file, offset);
         repeat_attempts(self.client.options().timeout, Errno::EIO, attempt).await
     }
 
@@ -257,7 +247,6 @@ impl Files {
         range: ByteRange,
         target: &File,
         offset: u64,
-        guard: &impl ChangeGuard,
     ) -> Result<u64> {
         let snapshot = source.file.pin(source.use_selector()).await.map_err(convert_error)?;
         self.refresh_process(source, snapshot.size()).await;
@@ -281,7 +270,7 @@ impl Files {
             version.add_part(chunk_offset, chunk).await?;
         }
         if byte_count > 0 {
-            guard.run_change(version.commit()).await?;
+            version.commit().await?;
         }
         Ok(byte_count)
     }

@@ -14,6 +14,7 @@ use crate::error::{Result, convert_error};
 
 /// A closed file stays held for up to this long, so that opening it again needs no request.
 const MAX_IDLE_DURATION: Duration = Duration::from_millis(500);
+const RELEASE_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub(crate) struct HeldFiles {
     client: Client,
@@ -72,6 +73,19 @@ impl HeldFiles {
                 let _ = self.send_report(&mut report).await;
             }
         }
+    }
+
+    /// Must precede the exit of the mount, whose holds would otherwise last for 24 hours.
+    pub(crate) async fn release_holds(&self) {
+        self.open_counts.lock().clear();
+        let release = async {
+            let mut report = self.last_report.lock().await;
+            if report.request.revision > 0 {
+                // The last request may have been dropped, or have failed without an effect.
+                let _ = self.send_report(&mut report).await;
+            }
+        };
+        let _ = tokio::time::timeout(RELEASE_TIMEOUT, release).await;
     }
 
     async fn send_report(&self, report: &mut Report) -> Result<()> {

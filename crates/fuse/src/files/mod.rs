@@ -19,16 +19,10 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use piecelog_client::Client;
 
-use crate::error::Result;
 use crate::files::handles::{HandleTable, OpenFile};
 use crate::files::holds::HeldFiles;
 use crate::kernel_cache::KernelState;
 use crate::kernel_cache::inode_numbers::PrivateNumbers;
-
-/// The conditions under which a change may be sent. The layer `locks` provides them.
-pub(crate) trait ChangeGuard {
-    async fn run_change<T>(&self, change: impl Future<Output = Result<T>>) -> Result<T>;
-}
 
 pub(crate) struct Files {
     client: Client,

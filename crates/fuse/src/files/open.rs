@@ -7,15 +7,15 @@ use std::sync::{Arc, OnceLock};
 
 use fuser::asynchronous::OpenResponse;
 use fuser::{Errno, FileHandle, FopenFlags, INodeNo, OpenAccMode, OpenFlags};
-use piecelog_client::{File, Snapshot, VersionSelector};
+use piecelog_client::{File, RequiredLocks, Snapshot, VersionSelector};
 
 use crate::caller::thread_status::{StatField, find_process_id, read_stat_field};
 use crate::error::{Result, convert_error};
+use crate::files::Files;
 use crate::files::handles::{Access, OpenFile};
 use crate::files::parallel_readahead::ParallelReadahead;
 use crate::files::pinned_version::PinnedVersion;
 use crate::files::writer::Writer;
-use crate::files::{ChangeGuard, Files};
 use crate::kernel_cache::attributes::VersionStatus;
 use crate::kernel_cache::nodes::Node;
 
@@ -72,13 +72,13 @@ impl Files {
         Ok(())
     }
 
-    /// Opens `node`. `bind_change` returns the handle and the guard for the truncation of `O_TRUNC`.
-    pub(crate) async fn open_file<F: Future<Output = Result<(File, impl ChangeGuard)>>>(
+    /// Opens `node`. The truncation of `O_TRUNC` requires the result of `list_locks`.
+    pub(crate) async fn open_file(
         &self,
         thread_id: u32,
         node: &mut Node,
         flags: OpenFlags,
-        bind_change: impl FnOnce(File) -> F,
+        list_locks: impl FnOnce() -> RequiredLocks,
     ) -> Result<NewOpen<'_>> {
         let key = node.get_file_key()?;
         let is_read_only =
@@ -111,14 +111,12 @@ impl Files {
         } else {
             let file = self.client.open_key(key).await.map_err(convert_error)?;
             if flags.0 & libc::O_TRUNC != 0 {
-                let (file, locks) = bind_change(file.clone()).await?;
-                let truncation = async {
-                    if file.stat().await.map_err(convert_error)?.size > 0 {
-                        file.truncate(0).await.map_err(convert_error)?;
-                    }
-                    Ok(())
+                let file = file.require_locks(list_locks());
+                let truncation = match file.stat().await.map_err(convert_error)?.size {
+                    0 => file.get_required_locks().confirm_locks().await,
+                    _ => file.truncate(0).await.map(drop),
                 };
-                locks.run_change(truncation).await?;
+                truncation.map_err(convert_error)?;
             }
             let is_writable = flags.0 & libc::O_ACCMODE != libc::O_RDONLY;
             let writer = Writer::new(

@@ -25,7 +25,6 @@ use crate::caller::system_call::{
 };
 use crate::caller::thread_status::find_file_size_limit;
 use crate::error::{Result, convert_error, convert_read_error, repeat_attempts};
-use crate::files::ChangeGuard;
 use crate::files::pending_version::PendingVersion;
 use crate::files::unfinished_calls::{UnfinishedCall, UnfinishedCalls};
 use crate::options::MountOptions;
@@ -81,7 +80,7 @@ async fn fetch_chunks(file: &File, range: ByteRange) -> piecelog_client::Result<
         let snapshot = file.pin(VersionSelector::Latest).await?;
         snapshot.scan(range.start, range.len()).try_collect().await?
     };
-    file.confirm_lease().await.map(|()| chunks)
+    file.get_required_locks().confirm_locks().await.map(|()| chunks)
 }
 
 impl Writer {
@@ -101,10 +100,10 @@ impl Writer {
         }
     }
 
-    /// Only the first part of a call awaits `file`.
+    /// Only the first part of a call calls `bind_file`.
     pub(crate) async fn write_part(
         &self,
-        file: impl Future<Output = Result<(File, impl ChangeGuard)>>,
+        bind_file: impl FnOnce() -> File,
         part: WritePart,
     ) -> Result<()> {
         let (request, data) = (part.describe_request(), &part.data);
@@ -114,11 +113,8 @@ impl Writer {
             self.calls.keep_call(call);
             return Ok(());
         }
-        let result = async {
-            let (file, guard) = file.await?;
-            self.store_call(&file, &part, &guard).await
-        };
-        let mut call = result.await.inspect_err(|&error| self.record_failure(error))?;
+        let result = self.store_call(&bind_file(), &part).await;
+        let mut call = result.inspect_err(|&error| self.record_failure(error))?;
         call.take_part(request.length);
         self.calls.keep_call(call);
         Ok(())
@@ -208,12 +204,7 @@ impl Writer {
     }
 
     /// Stores the whole call that begins with `part`.
-    async fn store_call(
-        &self,
-        file: &File,
-        part: &WritePart,
-        guard: &impl ChangeGuard,
-    ) -> Result<UnfinishedCall> {
+    async fn store_call(&self, file: &File, part: &WritePart) -> Result<UnfinishedCall> {
         let request = part.describe_request();
         let arguments = self.describe_call(request).await?;
         let is_append =
@@ -236,7 +227,7 @@ impl Writer {
         if is_append && call.arguments.moved_descriptor.is_some() {
             self.require_append_position(file, request).await?;
         }
-        let attempt = || try_commit(file, mode, &call, part.data.clone(), guard);
+        let attempt = || try_commit(file, mode, &call, part.data.clone());
         let (commit, chunks) = repeat_attempts(self.timeout, Errno::EIO, attempt).await?;
         call.chunks = chunks;
         self.correct_result(&call, is_append.then_some(commit.previous_size)).await?;
@@ -321,7 +312,6 @@ async fn try_commit(
     mode: TransactionMode,
     call: &UnfinishedCall,
     first_part: Bytes,
-    guard: &impl ChangeGuard,
 ) -> Result<(CommitResult, VecDeque<Bytes>)> {
     let (range, is_append) = (call.remainder, mode == TransactionMode::Append);
     let mut appended_chunks = VecDeque::new();
@@ -333,7 +323,7 @@ async fn try_commit(
         version.add_part(offset, data).await?;
     }
     drop(chunks);
-    Ok((guard.run_change(version.commit()).await?, appended_chunks))
+    Ok((version.commit().await?, appended_chunks))
 }
 
 /// Makes the stored `call` return its whole length. The kernel would end it at the first later part

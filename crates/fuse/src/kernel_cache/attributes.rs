@@ -21,10 +21,6 @@ pub(crate) struct VersionStatus {
 }
 
 impl VersionStatus {
-    pub(crate) fn increment_time(self, distance_ms: u64) -> Self {
-        Self { commit_unix_ms: self.commit_unix_ms + distance_ms, ..self }
-    }
-
     /// Returns the commit time since the epoch, with a fraction of a millisecond that names the version.
     pub(crate) fn compute_unique_time(self) -> Duration {
         Duration::from_millis(self.commit_unix_ms)

@@ -14,7 +14,6 @@ use rustix::fs::CWD;
 use tokio::task::spawn_blocking;
 
 use crate::kernel_cache::KernelState;
-use crate::kernel_cache::access_events::AccessMarks;
 use crate::kernel_cache::attribute_lookups::Update;
 use crate::kernel_cache::mount_root::MountRoot;
 use crate::kernel_cache::read_guard::select_group;
@@ -30,22 +29,12 @@ pub(crate) struct MarkRemoval {
 }
 
 impl KernelState {
-    /// Must be called on a helper thread whose descriptor table has `groups` and `access_marks`.
-    pub(crate) fn start_mark_removals(
-        self: &Arc<Self>,
-        groups: Arc<[Fanotify]>,
-        access_marks: Option<Arc<AccessMarks>>,
-    ) -> io::Result<()> {
+    /// Must be called on a helper thread whose descriptor table has `groups`.
+    pub(crate) fn start_mark_removals(self: &Arc<Self>, groups: Arc<[Fanotify]>) -> io::Result<()> {
         let (kernel, (sender, removals)) = (self.clone(), mpsc::channel());
         self.read_guard.mark_removals.get_or_init(|| sender);
         let remove_marks = move |MarkRemoval { update, path, _completion }| {
-            drop(kernel.read_guard.addition_lock.write());
-            let was_pinned = (kernel.nodes.lock().get_node(update.0))
-                .is_ok_and(|node| node.has_been_pinned && !node.is_open());
             kernel.cache.lookups.run_on_node(update, || {
-                if let Some(marks) = access_marks.as_ref().filter(|_| was_pinned) {
-                    let _ = marks.remove_mark(&path);
-                }
                 // In this order, some group receives the events of the node at any time.
                 for (index, flags) in [
                     (0, MarkFlags::FAN_MARK_IGNORED_MASK),
@@ -67,7 +56,6 @@ impl KernelState {
         _root: Arc<MountRoot>,
     ) -> Option<()> {
         tokio::time::sleep(REMOVAL_DELAY).await;
-        let _removal_guard = self.read_guard.removal_lock.lock().await;
         // Whoever has the lock uses or opens the node.
         let _guard = self.get_node(number).ok()?.open_lock.try_lock_owned().ok()?;
         let node = self.get_node(number).ok()?;
@@ -79,7 +67,7 @@ impl KernelState {
 
     /// Removes the marks of the node of `update`, so that group 0 receives its next event. Returns `None`
     /// if the mount has no fanotify, or no path to the node.
-    pub(crate) async fn enable_events(&self, update: Update) -> Option<()> {
+    async fn enable_events(&self, update: Update) -> Option<()> {
         let removals = self.read_guard.mark_removals.get()?;
         let root = self.cache.lookups.acquire_root().await;
         let (_completion, completion) = mpsc::channel();

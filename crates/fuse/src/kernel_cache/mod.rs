@@ -1,6 +1,5 @@
 //! The nodes, sizes and pages that the kernel has of this mount, and the means to keep them current.
 
-pub(crate) mod access_events;
 pub(crate) mod attribute_lookups;
 pub(crate) mod attributes;
 pub(crate) mod event_marks;

@@ -19,8 +19,6 @@ use crate::kernel_cache::attributes::VersionStatus;
 /// What this layer needs of an open file.
 pub(crate) trait NodeOpen: Any + Send + Sync {
     fn get_inode_number(&self) -> INodeNo;
-    /// Records that `process_id` has read cached pages.
-    fn record_cached_read(&self, process_id: u32);
 }
 
 #[derive(Clone)]

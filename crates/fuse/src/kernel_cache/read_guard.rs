@@ -5,7 +5,7 @@
 //! the rejected designs.
 
 use std::hash::BuildHasher;
-use std::os::fd::{AsRawFd, BorrowedFd, RawFd};
+use std::os::fd::{AsRawFd, BorrowedFd};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock, mpsc};
 use std::{io, mem, thread};
@@ -16,7 +16,7 @@ use nix::sys::fanotify::{
     EventFFlags, Fanotify, FanotifyEvent, FanotifyResponse, InitFlags, MarkFlags, MaskFlags,
     Response,
 };
-use parking_lot::{Mutex, RwLock};
+use parking_lot::Mutex;
 use rustc_hash::{FxBuildHasher, FxHashMap};
 use rustix::fs::{CWD, SeekFrom, seek};
 use tokio::runtime::{Builder, Runtime};
@@ -28,29 +28,21 @@ use crate::caller::stop::restart_call;
 use crate::caller::system_call::{ReadKind, classify_read};
 use crate::error::Result;
 use crate::kernel_cache::KernelState;
-use crate::kernel_cache::access_events::{AccessEvents, AccessMarks};
 use crate::kernel_cache::event_marks::MarkRemoval;
 use crate::kernel_cache::guard_holder::{MAX_EVENT_DESCRIPTOR, start_holder, watch_unmount};
 use crate::kernel_cache::nodes::Node;
 use crate::kernel_cache::service_manager::store_groups;
 
 /// A response wakes all callers that wait on its group, so the nodes are spread over several. By
-/// default, Linux allows 128 groups per user, and `access_events` has another.
+/// default, Linux allows 128 groups per user.
 const GROUP_COUNT: usize = 3;
 
 #[derive(Default)]
 pub(crate) struct ReadGuard {
     is_running: SetOnce<bool>,
-    pub(crate) access_events: AccessEvents,
     /// For each listening thread, the nodes of the events that it is receiving, in their order.
     event_nodes: Mutex<FxHashMap<u32, Vec<INodeNo>>>,
     pub(crate) mark_removals: OnceLock<mpsc::Sender<MarkRemoval>>,
-    /// Limits the closed nodes in `mark_removals` to one, so that they delay no lock.
-    pub(crate) removal_lock: tokio::sync::Mutex<()>,
-    /// A listener holds it from its check of `delayed_events` until it has added the marks.
-    pub(crate) addition_lock: RwLock<()>,
-    /// For each node with a read barrier, the threads whose events wait for its end.
-    pub(crate) delayed_events: Mutex<FxHashMap<INodeNo, FxHashMap<u32, mpsc::Sender<()>>>>,
 }
 
 /// Returns the index of the group that receives the later events of the node `number`.
@@ -71,8 +63,8 @@ impl ReadGuard {
 
 impl KernelState {
     pub(crate) async fn start_read_guard(self: &Arc<Self>, directory: PathBuf) {
-        let (kernel, access_group) = (self.clone(), self.read_guard.access_events.create_group());
-        let start = move || start_listeners(&kernel, &directory, access_group);
+        let kernel = self.clone();
+        let start = move || start_listeners(&kernel, &directory);
         let result = start_helper_thread(start, drop).await;
         if let Err(error) = &result
             && !self.options.allow_cached_size
@@ -80,17 +72,6 @@ impl KernelState {
             tracing::warn!(%error, "{MISSING_GUARD_MESSAGE}");
         }
         let _ = self.read_guard.is_running.set(result.is_ok());
-    }
-
-    /// Returns `None` unless the node `number` has a barrier, whose end disconnects the receiver.
-    pub(crate) fn delay_event(
-        &self,
-        number: INodeNo,
-        thread_id: u32,
-    ) -> Option<mpsc::Receiver<()>> {
-        let (sender, receiver) = mpsc::channel();
-        self.read_guard.delayed_events.lock().get_mut(&number)?.insert(thread_id, sender);
-        Some(receiver)
     }
 
     /// Must precede each lookup, because a file that is opened before the start causes no events.
@@ -124,11 +105,7 @@ const MISSING_GUARD_MESSAGE: &str = "cannot use fanotify, so the mount refuses t
     read-write or as NAME@; run it as root within fs.fanotify.max_user_groups and \
     fs.inotify.max_user_instances, or pass --allow-cached-size";
 
-fn start_listeners(
-    kernel: &Arc<KernelState>,
-    directory: &Path,
-    access_group: Option<RawFd>,
-) -> io::Result<()> {
+fn start_listeners(kernel: &Arc<KernelState>, directory: &Path) -> io::Result<()> {
     // The kernel would allow the calls that do not fit into a limited queue.
     let flags =
         InitFlags::FAN_CLASS_CONTENT | InitFlags::FAN_REPORT_TID | InitFlags::FAN_UNLIMITED_QUEUE;
@@ -139,18 +116,10 @@ fn start_listeners(
     let unmount_watch = watch_unmount(directory)?;
     store_groups(&unmount_watch, &groups);
     start_holder(unmount_watch, groups.clone())?;
-    // Without them, the mount notices only the readers that send a request.
-    let access_marks =
-        access_group.and_then(|group| AccessMarks::duplicate_group(group).ok()).map(Arc::new);
-    kernel.start_mark_removals(groups.clone(), access_marks.clone())?;
+    kernel.start_mark_removals(groups.clone())?;
     for index in 0..GROUP_COUNT {
         let runtime = Builder::new_current_thread().enable_time().build()?;
-        let listener = Arc::new(Listener {
-            kernel: kernel.clone(),
-            groups: groups.clone(),
-            access_marks: access_marks.clone(),
-            index,
-        });
+        let listener = Arc::new(Listener { kernel: kernel.clone(), groups: groups.clone(), index });
         thread::Builder::new().spawn(move || listener.receive_events(&runtime))?;
     }
     let flags = MarkFlags::FAN_MARK_ADD | MarkFlags::FAN_MARK_FILESYSTEM;
@@ -161,7 +130,6 @@ fn start_listeners(
 struct Listener {
     kernel: Arc<KernelState>,
     groups: Arc<[Fanotify]>,
-    access_marks: Option<Arc<AccessMarks>>,
     index: usize,
 }
 
@@ -200,20 +168,9 @@ impl PendingRead {
     fn check_call(self, kind: io::Result<ReadKind>) {
         let kernel = self.listener.kernel.clone();
         let (options, thread_id) = (kernel.options, self.event.pid() as u32);
-        let guard = kernel.read_guard.addition_lock.read();
-        if let Some(barrier_end) = kernel.delay_event(self.number, thread_id) {
-            return drop(thread::Builder::new().spawn(move || {
-                let _ = barrier_end.recv();
-                self.allow_after_barrier(thread_id, kind);
-            }));
-        }
         let is_pinned = self.update_node(|node| node.is_pinned == Some(true));
-        if let Some(marks) = self.listener.access_marks.as_ref().filter(|_| is_pinned) {
-            let _ = marks.add_mark(self.get_file());
-        }
         // A failure costs only time.
         let _ = self.move_later_events(is_pinned);
-        drop(guard);
         let kind = match kind {
             _ if is_pinned => ReadKind::Direct,
             Ok(kind) => kind,
@@ -232,16 +189,6 @@ impl PendingRead {
                     tracing::warn!(thread_id, %error, "refusing a read that uses a cached size");
                 }
             })),
-        }
-    }
-
-    fn allow_after_barrier(&self, thread_id: u32, kind: io::Result<ReadKind>) {
-        if !matches!(kind, Ok(ReadKind::Copy { .. })) {
-            return self.allow_call();
-        }
-        // The kernel has clamped the copy to the size of the previous version.
-        if let Err(error) = restart_call(thread_id, || self.send_response(Response::FAN_DENY)) {
-            tracing::warn!(thread_id, %error, "refusing a copy whose version a lock has advanced");
         }
     }
 

@@ -1,9 +1,7 @@
 //! Advisory locks, which hold across the cluster, and their effects on changes and pinned versions.
 
 pub(crate) mod change_checks;
-pub(crate) mod mapped_readers;
 pub(crate) mod pin_advance;
-pub(crate) mod read_barrier;
 pub(crate) mod removal_markers;
 pub(crate) mod requests;
 pub(crate) mod snapshot_fcntl;

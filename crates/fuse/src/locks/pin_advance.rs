@@ -1,50 +1,70 @@
-//! Moves a pinned version to the latest one.
+//! Moves a pinned version to the one that a lock protects.
 
 use std::mem;
 
-use fuser::INodeNo;
-use piecelog_client::VersionSelector;
+use fuser::Errno;
+use piecelog_client::{Version, VersionSelector};
 
 use crate::error::{Result, convert_error};
-use crate::files::handles::OpenFile;
-use crate::files::pinned_version::{PinnedVersion, State, Usage};
+use crate::files::handles::{Access, OpenFile};
+use crate::files::pinned_version::{PinnedVersion, Usage};
 use crate::locks::Locks;
 
 impl Locks {
-    /// Moves `pinned`, an open of the node `number`, to the latest version of `open_file`, and drops its
-    /// cached pages. Returns false if it is at an earlier one and its usage exceeds `max_usage`.
+    /// Moves any pin of `open_file` to `version`, unless its name selects a version. Returns false if it
+    /// is at an earlier one and its usage exceeds `max_usage`.
     pub(crate) async fn advance_pin(
         &self,
-        number: INodeNo,
         open_file: &OpenFile,
-        pinned: &PinnedVersion,
+        version: Version,
         max_usage: Usage,
     ) -> Result<bool> {
+        let (Access::Snapshot(pinned), Some(&number), false) =
+            (&open_file.access, open_file.number.get(), open_file.has_selected_version)
+        else {
+            return Ok(true);
+        };
         // Another thread may have closed the file.
         let Ok(node) = self.kernel.get_node(number) else { return Ok(true) };
         let _guard = node.open_lock.lock().await;
-        let file = &open_file.file;
-        if file.stat().await.map_err(convert_error)?.version == pinned.get_status().version {
+        if pinned.get_status().version >= version {
             return Ok(true);
+        } else if pinned.state.lock().usage > max_usage {
+            return Ok(false);
         }
-        let snapshot = file.pin(VersionSelector::Latest).await.map_err(convert_error)?;
-        let latest = PinnedVersion::new(snapshot).await?.state.into_inner();
-        let (_barrier, previous) = {
-            let (barrier, mut state) =
-                if max_usage >= Usage::Read && pinned.state.lock().usage <= max_usage {
-                    let (barrier, state) = self.wait_for_reads(number, open_file, pinned).await?;
-                    (Some(barrier), state)
-                } else {
-                    (None, pinned.state.lock())
-                };
+        let file = &open_file.file;
+        let snapshot = match file.pin(VersionSelector::Number(version)).await {
+            // A writer that takes no lock has superseded it.
+            Err(error) if error.kind == piecelog_client::ErrorKind::VersionExpired => {
+                file.pin(VersionSelector::Latest).await
+            }
+            result => result,
+        };
+        let mut latest =
+            PinnedVersion::new(snapshot.map_err(convert_error)?).await?.state.into_inner();
+        let previous = {
+            let mut state = pinned.state.lock();
             if state.usage > max_usage {
                 return Ok(false);
             }
-            let usage = state.usage;
-            (barrier, mem::replace(&mut *state, State { usage, ..latest }))
+            latest.usage = state.usage;
+            mem::replace(&mut *state, latest)
         };
+        // The kernel drops the pages of the previous version, because the time changes.
         let result =
             self.kernel.cache.set_exact_size(file.key(), number, pinned.get_status()).await;
         result.map(|()| true).inspect_err(|_| *pinned.state.lock() = previous)
     }
+}
+
+pub(crate) async fn fetch_latest_version(open_file: &OpenFile) -> Result<Version> {
+    Ok(open_file.file.stat().await.map_err(convert_error)?.version)
+}
+
+pub(crate) fn refuse_outdated_descriptor() -> Errno {
+    tracing::warn!(
+        "a read-only descriptor has been read at a version that precedes a lock of its process; \
+         open the file again, or open it read-write or as NAME@ to follow the latest version"
+    );
+    Errno::ESTALE
 }

@@ -5,19 +5,20 @@ use std::time::Duration;
 
 use fuser::asynchronous::{LockResponse, RequestContext};
 use fuser::{Errno, FileHandle, INodeNo, LockOwner, LockType};
-use piecelog_client::{ByteRange, FileKey};
-use piecelog_proto::log::locks::{Lock, LockKind, LockMode, OFD_WAIT_FLAG};
+use futures::future::join_all;
+use piecelog_client::{ByteRange, ErrorKind, FileKey, LockHolder, RangeRequest};
+use piecelog_proto::log::locks::{LockKind, LockMode};
 
 use crate::caller::system_call::{find_lock_distance_from_end, is_setting_ofd_lock};
 use crate::error::{Result, convert_error};
 use crate::files::handles::{OpenFile, RELEASE_DELAY};
 use crate::locks::Locks;
-use crate::locks::table::{Holder, try_release_holder};
 
 pub(crate) const WHOLE_FILE: ByteRange = ByteRange { start: 0, end: 1 << 63 };
-/// Mounts of earlier releases take the shared `flock` of a snapshot beyond `WHOLE_FILE`.
-pub(crate) const ALL_RANGES: ByteRange = ByteRange { start: 0, end: u64::MAX };
 const CYCLE_RETRY_INTERVAL: Duration = Duration::from_millis(100);
+/// How long a non-blocking exclusive `flock` of an empty file waits for shared ones. HDF5 truncates a
+/// file before it locks it, and a reader keeps its lock until it has found the file empty.
+const EMPTY_FILE_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) struct LockRequest {
@@ -27,30 +28,23 @@ pub(crate) struct LockRequest {
     pub(crate) kind: LockKind,
     pub(crate) owner: LockOwner,
     pub(crate) range: ByteRange,
-    pub(crate) lock_type: LockType,
+    pub(crate) mode: LockMode,
     pub(crate) process_id: u32,
-    pub(crate) is_ofd_wait: bool,
+    pub(crate) user_id: Option<u32>,
 }
 
 impl LockRequest {
-    pub(crate) fn build_lock(&self, holder_id: u64) -> Lock {
-        let mode = match self.lock_type {
-            LockType::Read => LockMode::Shared,
-            LockType::Write => LockMode::Exclusive,
-            LockType::Unlock => LockMode::Unlocked,
-        };
-        Lock {
-            kind: self.kind,
-            owner: holder_id,
-            process_id: self.process_id | if self.is_ofd_wait { OFD_WAIT_FLAG } else { 0 },
-            range: self.range,
-            mode,
-        }
-    }
-
     /// A selected version never changes, so its shared locks need not exclude writers.
     fn is_redundant(&self, file: &OpenFile) -> bool {
-        self.lock_type == LockType::Read && file.has_selected_version
+        self.mode == LockMode::Shared && file.has_selected_version
+    }
+}
+
+pub(crate) fn convert_lock_type(lock_type: LockType) -> LockMode {
+    match lock_type {
+        LockType::Read => LockMode::Shared,
+        LockType::Write => LockMode::Exclusive,
+        LockType::Unlock => LockMode::Unlocked,
     }
 }
 
@@ -95,15 +89,17 @@ impl Locks {
         is_blocking: bool,
     ) -> Result<()> {
         let open_file = self.files.opens.get_item(request.handle)?;
-        let result = self.request_lock(context, &open_file, request, is_blocking).await;
-        for holder in self.table.remove_empty_holders(open_file.file.key()) {
-            self.record_unlocks(open_file.file.key());
-            self.spawn_release(holder);
-        }
-        result?;
-        if request.lock_type == LockType::Unlock {
-            self.record_unlocks(open_file.file.key());
-            return Ok(());
+        let key = open_file.file.key();
+        let result = match request.mode {
+            LockMode::Unlocked => {
+                self.unlock_range(key, &request).await;
+                Ok(())
+            }
+            _ => self.request_lock(context, &open_file, request, is_blocking).await,
+        };
+        self.table.remove_unused_holders(key);
+        if result.is_err() || request.mode == LockMode::Unlocked {
+            return result;
         }
         if open_file.is_snapshot() {
             // The previous holder may have removed the file.
@@ -141,47 +137,57 @@ impl Locks {
         Ok(())
     }
 
+    pub(super) async fn unlock_range(&self, key: FileKey, request: &LockRequest) {
+        if let Some(holder) = self.table.find_holder(key, request) {
+            holder.release_range(request.range).await;
+        }
+    }
+
     async fn request_lock(
         &self,
         context: &RequestContext,
         open_file: &OpenFile,
-        mut request: LockRequest,
+        request: LockRequest,
         is_blocking: bool,
     ) -> Result<()> {
+        let LockRequest { kind, range, mode, process_id, .. } = request;
         if request.is_redundant(open_file) {
+            // A `flock` replaces the one that its descriptor has.
+            if kind == LockKind::Flock {
+                self.unlock_range(open_file.file.key(), &request).await;
+            }
             return Ok(());
         }
-        if request.kind == LockKind::Flock {
-            if self.table.send_request(open_file, request, future::ready(())).await? {
+        let holder = self.table.record_request(open_file, request);
+        let mut range_request = RangeRequest { range, mode, process_id, is_ofd_wait: false };
+        if kind == LockKind::Flock && holder.excludes(range, LockMode::Exclusive) {
+            if acquire_range(&holder, range_request, future::ready(())).await? {
                 return Ok(());
             }
             // As on Linux, a conversion that has to wait gives up the lock that it holds.
-            let unlock = LockRequest { lock_type: LockType::Unlock, ..request };
-            self.table.send_request(open_file, unlock, future::ready(())).await?;
+            holder.release_range(range).await;
+        }
+        if !is_blocking {
+            let cancellation = wait_for_closed_holders(context.pid(), open_file, &holder, &request);
+            let is_granted = acquire_range(&holder, range_request, cancellation).await?;
+            return is_granted.then_some(()).ok_or(Errno::EAGAIN);
         }
         // An open file description is no thread, so a cycle of its waits need not be a deadlock.
-        let is_fcntl_wait = is_blocking && request.kind == LockKind::Fcntl;
-        request.is_ofd_wait = is_fcntl_wait && is_setting_ofd_lock(context.pid()).await;
-        let is_tracked = is_fcntl_wait && !request.is_ofd_wait;
+        range_request.is_ofd_wait =
+            kind == LockKind::Fcntl && is_setting_ofd_lock(context.pid()).await;
+        let is_tracked = kind == LockKind::Fcntl && !range_request.is_ofd_wait;
         let _wait =
             is_tracked.then(|| self.table.begin_wait(open_file.file.key(), request)).transpose()?;
         loop {
             let mut is_interrupted = false;
             let cancellation = async {
-                if is_blocking {
-                    let _ = context.interruptible(future::pending::<()>()).await;
-                    is_interrupted = true;
-                } else if request.kind == LockKind::Flock
-                    || is_setting_ofd_lock(context.pid()).await
-                {
-                    tokio::time::sleep(RELEASE_DELAY).await;
-                }
+                let _ = context.interruptible(future::pending::<()>()).await;
+                is_interrupted = true;
             };
-            match self.table.send_request(open_file, request, cancellation).await? {
+            match acquire_range(&holder, range_request, cancellation).await? {
                 true => return Ok(()),
                 false if is_interrupted => return Err(Errno::EINTR),
-                false if !is_blocking => return Err(Errno::EAGAIN),
-                // The log group has ended the wait.
+                // The log group has ended a wait that completes a cycle.
                 false if is_tracked => return Err(Errno::EDEADLK),
                 false => {
                     let delay = tokio::time::sleep(CYCLE_RETRY_INTERVAL);
@@ -191,36 +197,16 @@ impl Locks {
         }
     }
 
-    /// Releases all locks of the holders whose last request satisfies `is_released`.
+    /// Releases all locks on the file `key` whose last request satisfies `is_released`.
     pub(crate) async fn release_locks(
         &self,
         key: FileKey,
         is_released: impl Fn(&LockRequest) -> bool,
     ) {
-        for (file, unlock) in self.table.take_waiting_ranges(key, &is_released) {
-            // A repetition could release a later lock. After a failure, the next close releases all.
-            let _ = file.set_lock(unlock, future::ready(())).await;
-        }
-        for holder in self.table.remove_holders(key, is_released) {
-            self.record_unlocks(key);
-            if !try_release_holder(&holder).await || holder.has_failed_request {
-                self.spawn_release(holder);
-            }
-        }
-    }
-
-    /// Repeats the release of `holder` until the cluster answers. It has left the table, so a later
-    /// lock of its owner has another holder ID.
-    fn spawn_release(&self, holder: Holder) {
-        let lease_timeout = self.client.router().poll_lease_timeout();
-        tokio::spawn(async move {
-            while !try_release_holder(&holder).await {}
-            if holder.has_failed_request {
-                // A failed lock request can still be granted until a renewal has settled its sequence.
-                tokio::time::sleep(lease_timeout).await;
-                while !try_release_holder(&holder).await {}
-            }
-        });
+        let holders = self.table.list_holders(key, is_released);
+        join_all(holders.iter().map(|holder| holder.release_range(WHOLE_FILE))).await;
+        drop(holders);
+        self.table.remove_unused_holders(key);
     }
 
     pub(crate) async fn find_lock_conflict(
@@ -231,14 +217,46 @@ impl Locks {
         if request.is_redundant(&open_file) {
             return Ok(None);
         }
-        let holder_id = self.table.find_holder_id(open_file.file.key(), &request).unwrap_or(0);
-        let conflict = open_file.file.find_lock_conflict(request.build_lock(holder_id)).await;
+        let holder = (self.table.find_holder(open_file.file.key(), &request))
+            .unwrap_or_else(|| LockHolder::new(&open_file.file, request.kind));
+        let conflict = holder.find_conflict(request.range, request.mode).await;
         Ok(conflict.map_err(convert_error)?.map(|lock| {
             let lock_type =
                 if lock.mode == LockMode::Shared { LockType::Read } else { LockType::Write };
-            let process_id = lock.process_id & !OFD_WAIT_FLAG;
-            LockResponse::new(lock.range.start, lock.range.end - 1, lock_type, process_id)
+            LockResponse::new(lock.range.start, lock.range.end - 1, lock_type, lock.process_id)
         }))
+    }
+}
+
+async fn acquire_range(
+    holder: &LockHolder,
+    request: RangeRequest,
+    cancellation: impl Future,
+) -> Result<bool> {
+    holder.acquire_range(request, cancellation).await.map_err(|error| match error.kind {
+        ErrorKind::NoSpace => Errno::ENOLCK,
+        _ => convert_error(error),
+    })
+}
+
+/// Returns when the non-blocking `request` of `thread_id` may fail. The kernel releases a `flock` or
+/// an OFD lock only after `close` has returned.
+async fn wait_for_closed_holders(
+    thread_id: u32,
+    open_file: &OpenFile,
+    holder: &LockHolder,
+    request: &LockRequest,
+) {
+    if request.kind == LockKind::Fcntl && !is_setting_ofd_lock(thread_id).await {
+        return;
+    }
+    tokio::time::sleep(RELEASE_DELAY).await;
+    if (request.kind, request.mode) == (LockKind::Flock, LockMode::Exclusive)
+        && !open_file.is_snapshot()
+        && fetch_latest_size(open_file).await == Ok(0)
+        && holder.find_conflict(request.range, LockMode::Shared).await == Ok(None)
+    {
+        tokio::time::sleep(EMPTY_FILE_TIMEOUT).await;
     }
 }
 

@@ -3,7 +3,6 @@
 use std::time::SystemTime;
 
 use fuser::{Errno, INodeNo, TimeOrNow};
-use piecelog_client::EntryKind;
 use piecelog_proto::namespace::{Entry, ModificationTime, NamespaceChange, Owner};
 use piecelog_proto::path::StorePath;
 
@@ -17,6 +16,7 @@ impl Namespace {
     /// Stores the attributes that are not `None`, and returns the updated node `number`.
     pub(crate) async fn store_attributes(
         &self,
+        user_id: Option<u32>,
         number: INodeNo,
         owner: Option<Owner>,
         mode: Option<u16>,
@@ -30,7 +30,7 @@ impl Namespace {
         {
             return Err(Errno::ESTALE);
         }
-        let entry = self.send_attributes(&node, owner, mode, time).await;
+        let entry = self.send_attributes(user_id, &node, owner, mode, time).await;
         node.entry = entry.map_err(|error| self.request_new_lookup(&node, error))?;
         node.details.owner = owner.or(node.details.owner);
         node.details.changed_unix_ms =
@@ -41,14 +41,14 @@ impl Namespace {
 
     async fn send_attributes(
         &self,
+        user_id: Option<u32>,
         node: &Node,
         owner: Option<Owner>,
         mode: Option<u16>,
         time: Option<TimeOrNow>,
     ) -> Result<Entry> {
-        if let EntryKind::File(key) = node.entry.kind {
-            self.locks.confirm_locks(key).await?;
-        }
+        let locks =
+            self.locks.table.list_change_locks(user_id, node.get_file_key().ok().as_slice());
         if let Some(open_file) = OpenFile::from_node(node).filter(|file| !file.is_snapshot()) {
             confirm_fence(&open_file.file).await?;
         }
@@ -65,7 +65,9 @@ impl Namespace {
         let apply_changes = async {
             let mut entry = node.entry;
             for change in [owner_change, other_change].into_iter().flatten() {
-                entry = self.apply_change(change, vec![node.build_precondition()?], None).await?;
+                entry = self
+                    .apply_change(change, vec![node.build_precondition()?], None, &locks)
+                    .await?;
             }
             Ok(entry)
         };

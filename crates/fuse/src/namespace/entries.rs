@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use fuser::asynchronous::EntryResponse;
 use fuser::{Errno, FileAttr, Generation, INodeNo, Mode, RenameFlags};
-use piecelog_client::{EntryKind, File, VersionSelector, parse_selector};
+use piecelog_client::{EntryKind, RequiredLocks, VersionSelector, parse_selector};
 use piecelog_proto::limits::MAX_NAME_BYTES;
 use piecelog_proto::namespace::{
     ChangeOptions, Entry, ExpectedEntry, LookupChild, LookupDetails, NamespaceChange, Owner,
@@ -86,20 +86,10 @@ impl Namespace {
         change: NamespaceChange,
         preconditions: Vec<Precondition>,
         creation_mode: Option<u16>,
+        locks: &RequiredLocks,
     ) -> Result<Entry> {
         let options = ChangeOptions { preconditions, creation_mode };
-        self.client.change_namespace_if(change, options).await.map_err(convert_namespace_error)
-    }
-
-    /// The root leader confirms the locks again, because the network may delay the request.
-    async fn apply_change_under_locks(
-        &self,
-        change: NamespaceChange,
-        preconditions: Vec<Precondition>,
-        locked_files: &[File],
-    ) -> Result<Entry> {
-        let options = ChangeOptions { preconditions, creation_mode: None };
-        let result = self.client.change_namespace_under_leases(change, options, locked_files).await;
+        let result = self.client.change_namespace_under_locks(change, options, locks).await;
         result.map_err(convert_namespace_error)
     }
 
@@ -124,7 +114,9 @@ impl Namespace {
             None => NamespaceChange::CreateDirectory { path, exist_ok: false },
         };
         let mode = mode.bits() | directory.entry.mode & SETGID_BIT;
-        let mut node = Node::new(name, self.apply_change(change, vec![parent], Some(mode)).await?);
+        let locks = self.locks.table.list_change_locks(Some(creator.uid), &[]);
+        let entry = self.apply_change(change, vec![parent], Some(mode), &locks).await?;
+        let mut node = Node::new(name, entry);
         node.details.owner = owner;
         // A lookup of the ID could fail, although the directory has been created.
         Ok(self.register_node(node, VersionStatus::default()).1)
@@ -144,8 +136,10 @@ impl Namespace {
             Some(owner) => NamespaceChange::CreateOwned { path, is_directory: false, owner },
             None => NamespaceChange::CreateFile { path, exist_ok: false },
         };
+        let (mode, locks) =
+            (Some(mode.bits()), self.locks.table.list_change_locks(Some(creator.uid), &[]));
         loop {
-            match self.apply_change(change.clone(), vec![parent.clone()], Some(mode.bits())).await {
+            match self.apply_change(change.clone(), vec![parent.clone()], mode, &locks).await {
                 Err(Errno::EEXIST) if exist_ok => {}
                 entry => {
                     let mut node = Node::new(name, entry?);
@@ -163,37 +157,36 @@ impl Namespace {
 
     pub(crate) async fn remove_path(
         &self,
+        user_id: Option<u32>,
         ChildPath { parent, path }: ChildPath,
         expected: ExpectedEntry,
-        mut locked_files: Vec<File>,
     ) -> Result<()> {
-        locked_files.extend(self.locks.prepare_name_change(&path, false).await?);
+        let locks = self.locks.prepare_name_change(user_id, None, &path).await?;
         let preconditions = vec![parent, Precondition { path: path.clone(), expected }];
         let change = NamespaceChange::Remove { path };
-        let entry = self.apply_change_under_locks(change, preconditions, &locked_files).await?;
+        let entry = self.apply_change(change, preconditions, None, &locks).await?;
         self.files.invalidate_attributes(|node| node.entry.kind == entry.kind);
         Ok(())
     }
 
     pub(crate) async fn rename_path(
         &self,
+        user_id: Option<u32>,
         source: ChildPath,
         target: ChildPath,
         flags: RenameFlags,
-        mut locked_files: Vec<File>,
     ) -> Result<()> {
         if !RenameFlags::RENAME_NOREPLACE.contains(flags) {
             return Err(Errno::EINVAL);
         }
-        locked_files.extend(self.locks.prepare_name_change(&source.path, true).await?);
-        locked_files.extend(self.locks.prepare_name_change(&target.path, false).await?);
+        let locks =
+            self.locks.prepare_name_change(user_id, Some(&source.path), &target.path).await?;
         let change = NamespaceChange::Rename {
             source: source.path.clone(),
             target: target.path.clone(),
             replace: flags.is_empty(),
         };
-        self.apply_change_under_locks(change, vec![source.parent, target.parent], &locked_files)
-            .await?;
+        self.apply_change(change, vec![source.parent, target.parent], None, &locks).await?;
         self.files.invalidate_attributes(|node| node.path == target.path.as_str());
         self.directory_lookups.record_rename(source.path.as_str(), target.path.as_str());
         self.kernel.nodes.lock().record_rename(source.path.as_str(), target.path.as_str());

@@ -76,12 +76,19 @@ impl Namespace {
     }
 
     /// Precedes the creation of `child`, so that no failure leaves a new file without the backup.
-    pub(crate) async fn link_backup(&self, thread_id: u32, child: &ChildPath) -> Result<()> {
+    pub(crate) async fn link_backup(
+        &self,
+        thread_id: u32,
+        user_id: Option<u32>,
+        child: &ChildPath,
+    ) -> Result<()> {
         let key = (thread_id, child.path.clone());
         let Some(file) = self.removed_files.0.lock().get(&key).and_then(Weak::upgrade) else {
             return Ok(());
         };
-        match self.apply_change(file.backup.clone(), vec![child.parent.clone()], None).await {
+        let locks = self.locks.table.list_change_locks(user_id, &[]);
+        match self.apply_change(file.backup.clone(), vec![child.parent.clone()], None, &locks).await
+        {
             // An earlier attempt has linked the file, or its hold has expired.
             Ok(_) | Err(Errno::ENOENT) => self.removed_files.0.lock().remove(&key),
             Err(error) => return Err(error),

@@ -69,11 +69,13 @@ pub async fn serve_mount(
         dispatcher.stop_when_idle().await;
         Ok(())
     };
-    tokio::select! {
+    let result = tokio::select! {
         result = requests => result?,
         result = stop => result,
         () = files.held_files.renew_holds() => Ok(()),
-    }
+    };
+    files.held_files.release_holds().await;
+    result
 }
 
 fn build_config(options: MountOptions) -> Config {

@@ -1,14 +1,16 @@
 //! The advisory locks of one file, with the semantics of POSIX record locks.
 //!
 //! Invariants: no two held locks conflict; the locks of one owner are disjoint, and merged where
-//! they are adjacent and have the same mode; every waiting request conflicts with a held lock.
+//! they are adjacent and have the same mode; every waiting request conflicts with a held lock; no
+//! expired lock conflicts with a held lock or a waiting request.
 
+mod expiry;
 mod grants;
 
 use piecelog_proto::log::locks::{
-    Lock, LockKind, LockMode, MAX_LOCKS_PER_FILE, OFD_WAIT_FLAG, REMOVAL_MARKER, SetLock,
+    Lock, LockKind, LockMode, MAX_LOCKS_PER_FILE, REMOVAL_MARKER, SetLock,
 };
-use piecelog_proto::{ByteRange, Error, LeaseId, Result, format_error};
+use piecelog_proto::{ByteRange, Error, FileId, LeaseId, Result, format_error};
 use serde::{Deserialize, Serialize};
 use triomphe::Arc;
 
@@ -25,12 +27,15 @@ pub(crate) struct LockTable {
     held: Arc<Vec<(LeaseId, Lock)>>,
     /// In order of arrival.
     waiting: Arc<Vec<(SequenceKey, Lock)>>,
+    /// The locks of ended leases that no other owner has requested.
+    #[serde(default)]
+    expired: Arc<Vec<(LeaseId, Lock)>>,
 }
 
 impl LockTable {
-    /// Returns the number of held locks and waiting requests.
+    /// Returns the number of held locks, expired locks and waiting requests.
     pub fn count_locks(&self) -> usize {
-        self.held.len() + self.waiting.len()
+        self.held.len() + self.expired.len() + self.waiting.len()
     }
 
     pub fn find_conflict(&self, lease: LeaseId, lock: &Lock) -> Option<Lock> {
@@ -44,7 +49,7 @@ impl LockTable {
         let lock = &self.waiting[index].1;
         let find_holder = |((lease, _), lock): &(SequenceKey, Lock)| {
             let holder = self.held.iter().find(|held| is_conflict(held, *lease, lock));
-            holder.filter(|_| lock.process_id & OFD_WAIT_FLAG == 0)
+            holder.filter(|_| !lock.is_ofd_wait)
         };
         let holders = std::iter::successors(find_holder(&self.waiting[index]), |held| {
             let mut earlier_waits = self.waiting[..index].iter();
@@ -58,6 +63,9 @@ impl LockTable {
 
     pub fn set_lock(&mut self, request: &SetLock, leases: &mut LeaseTable) -> Result<StoredResult> {
         let (lease, lock) = (request.header.lease.id, request.lock);
+        if self.count_locks() >= MAX_LOCKS_PER_FILE {
+            self.discard_expired_locks(|_| true);
+        }
         self.validate_lock(lease, &lock)?;
         let result = if self.find_conflict(lease, &lock).is_none() {
             self.replace_range(lease, lock);
@@ -69,13 +77,18 @@ impl LockTable {
         } else {
             return Err(describe_lock_conflict(&lock));
         };
+        self.revoke_conflicts(&lock);
+        self.update_locked_files(lease, request.file.id, leases);
+        Ok(result)
+    }
+
+    fn update_locked_files(&self, lease: LeaseId, file: FileId, leases: &mut LeaseTable) {
         let owner = leases.get_mut(lease).expect("the lease of a running request exists");
         if self.has_lease(lease) {
-            owner.locked_files.insert(request.file.id);
+            owner.locked_files.insert(file);
         } else {
-            owner.locked_files.remove(&request.file.id);
+            owner.locked_files.remove(&file);
         }
-        Ok(result)
     }
 
     fn validate_lock(&self, lease: LeaseId, lock: &Lock) -> Result<()> {
@@ -115,14 +128,19 @@ impl LockTable {
             .for_each(|&(key, _)| leases.replace_result(key, failure));
     }
 
-    pub fn release_lease(&mut self, lease: LeaseId, context: &mut Context) {
+    /// Ends the held locks of `lease`. Returns whether any of them remains as an expired lock.
+    pub fn release_lease(&mut self, lease: LeaseId, context: &mut Context) -> bool {
         let keeps_marker = context.has_feature_level(3)
             && !self.held.iter().any(|held| held.0 != lease && held.1 == REMOVAL_MARKER);
         let released = Arc::make_mut(&mut self.held)
             .extract_if(.., |held| held.0 == lease && !(keeps_marker && held.1 == REMOVAL_MARKER));
-        if let Some(bounds) = released.map(|(_, lock)| lock.range).reduce(ByteRange::span) {
+        let released = Vec::from_iter(released);
+        let bounds = released.iter().map(|(_, lock)| lock.range).reduce(ByteRange::span);
+        let has_expired_locks = context.has_feature_level(4) && self.add_expired_locks(released);
+        if let Some(bounds) = bounds {
             self.grant_waiting(bounds, &mut context.leases);
         }
+        has_expired_locks
     }
 
     fn replace_range(&mut self, lease: LeaseId, lock: Lock) {
@@ -148,12 +166,8 @@ impl LockTable {
     }
 }
 
-fn is_conflict(&(held_lease, held): &(LeaseId, Lock), lease: LeaseId, lock: &Lock) -> bool {
-    use LockMode::{Exclusive, Shared};
-    !held.range.intersect(lock.range).is_empty()
-        && held.kind == lock.kind
-        && (held_lease, held.owner) != (lease, lock.owner)
-        && matches!((held.mode, lock.mode), (_, Exclusive) | (Exclusive, Shared))
+fn is_conflict((held_lease, held): &(LeaseId, Lock), lease: LeaseId, lock: &Lock) -> bool {
+    (*held_lease, held.owner) != (lease, lock.owner) && held.excludes(lock)
 }
 
 fn has_same_owner(&(held_lease, held): &(LeaseId, Lock), lease: LeaseId, lock: &Lock) -> bool {

@@ -35,6 +35,8 @@ impl Command {
             Self::CommitImage(image) => Some(image.file.id),
             Self::CommitStep(step) => Some(step.file.id),
             Self::SetLock(request) => Some(request.file.id),
+            Self::ReclaimLocks(request) => Some(request.file.id),
+            Self::ProbeSharedFlock(request) => Some(request.file.id),
             Self::AcquirePin(pin) => is_pattern(&pin.selector).then_some(pin.file.id),
             Self::AddTimedPin(pin) => is_pattern(&pin.selector).then_some(pin.file.id),
             Self::AddTag(request) => is_pattern(&request.selector).then_some(request.file.id),
@@ -88,7 +90,9 @@ impl LogState {
                 Command::CommitImage(image) => {
                     options.maintenance_budget + self.estimate_record_units(file, &image.record)
                 }
-                Command::SetLock(_) => file.locks.count_locks() / LOCKS_PER_UNIT,
+                Command::SetLock(_) | Command::ReclaimLocks(_) | Command::ProbeSharedFlock(_) => {
+                    file.locks.count_locks() / LOCKS_PER_UNIT
+                }
                 Command::AcquirePin(request) => estimate_selection(&request.selector),
                 Command::AddTimedPin(request) => estimate_selection(&request.selector),
                 Command::AddTag(request) => estimate_selection(&request.selector),

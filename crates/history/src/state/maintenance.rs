@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use piecelog_proto::log::locks::EXPIRED_LOCK_RETENTION;
 use piecelog_proto::{FileId, LeaseId};
 use serde::{Deserialize, Serialize};
 
@@ -20,6 +21,9 @@ pub(super) enum Timer {
     RetainResults(LeaseId),
     ExpireResults(LeaseId),
     MaintainFile(FileId),
+    /// Starts the retention of the expired locks that a lease has on a file.
+    RetainLocks(LeaseId, FileId),
+    DiscardLocks(LeaseId, FileId),
 }
 
 impl LogState {
@@ -57,6 +61,15 @@ impl LogState {
                 }
                 Timer::ExpireResults(lease) => self.context.leases.expire_results(lease),
                 Timer::MaintainFile(id) => self.maintain_file(id),
+                Timer::RetainLocks(lease, file) => {
+                    let deadline_ms = compute_deadline(now_ms, EXPIRED_LOCK_RETENTION);
+                    self.timers.insert((deadline_ms, Timer::DiscardLocks(lease, file)));
+                }
+                Timer::DiscardLocks(lease, file) => {
+                    self.update_stored_file(file, |file, _| {
+                        file.locks.discard_expired_locks(|id| id == lease)
+                    });
+                }
             }
         }
         self.has_maintenance_backlog = self.timers.get_min().is_some_and(|timer| timer.0 <= now_ms);

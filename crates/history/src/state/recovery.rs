@@ -21,6 +21,8 @@ impl LogState {
         for id in self.files.keys().copied().collect::<Vec<_>>() {
             self.update_stored_file(id, |file, context| {
                 file.raise_fence(count_skipped(file.fence_count), context);
+                // A lost entry may have revoked them.
+                file.locks.discard_expired_locks(|_| true);
                 if context.has_feature_level(3) {
                     file.versions.skip_versions(count_skipped(file.versions.get_next().0));
                 }

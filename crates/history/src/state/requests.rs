@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use piecelog_proto::gateway::AddTimedPin;
-use piecelog_proto::log::locks::SetLock;
+use piecelog_proto::log::locks::{ReclaimLocks, SetLock};
 use piecelog_proto::log::{
     AcquirePin, Change, Commit, CommitImage, LeaseHandle, LeaseSecret, RequestHeader,
 };
@@ -12,7 +12,7 @@ use piecelog_proto::publication::{
     AddTag, JoinCollectiveTag, RemoveTag, SetRetention, VersionAction, VersionChange,
     validate_tag_name,
 };
-use piecelog_proto::{FileKey, LeaseId, Result, RpcError, Sequence, Version, format_error};
+use piecelog_proto::{FileId, FileKey, LeaseId, Result, RpcError, Sequence, Version, format_error};
 
 use super::{LogState, Timer};
 use crate::context::Context;
@@ -95,9 +95,12 @@ impl LogState {
             self.context.leases.active_count -= 1;
             self.release_resources(id, resources);
             for file in locked_files {
-                self.update_stored_file(file, |file, context| {
+                let has_expired_locks = self.update_stored_file(file, |file, context| {
                     file.locks.release_lease(id, context)
                 });
+                if has_expired_locks == Some(true) {
+                    self.timers.insert((self.context.clock.now_ms, Timer::RetainLocks(id, file)));
+                }
             }
             self.timers.insert((self.context.clock.now_ms, Timer::RetainResults(id)));
         }
@@ -279,6 +282,27 @@ impl LogState {
                 file.locks.set_lock(request, &mut context.leases)
             })
         })
+    }
+
+    pub(super) fn reclaim_locks(&mut self, request: &ReclaimLocks) -> Response {
+        let (id, owner) = (request.file.id, (request.header.lease.id, request.owner));
+        self.execute_once(&request.header, |state| {
+            let is_held = state.update_file(id, |file, context| {
+                Ok(file.locks.reclaim_locks(id, owner, &mut context.leases))
+            })?;
+            Ok(StoredResult::Succeeded(if is_held { Output::Done } else { Output::Pending }))
+        })
+    }
+
+    pub(super) fn probe_shared_flock(&mut self, id: FileId) -> Response {
+        Ok(self.update_file(id, |file, _| {
+            let is_available = file.locks.probe_shared_flock();
+            Ok(if is_available {
+                Output::Tagged(file.versions.get_latest())
+            } else {
+                Output::Pending
+            })
+        })?)
     }
 
     /// Returns whether `request` waits, and has completed a deadlock on its file.

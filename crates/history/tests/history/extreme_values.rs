@@ -81,7 +81,7 @@ impl Generator {
     fn generate_lock(&mut self) -> Lock {
         let mode = self.choose_item(&[LockMode::Unlocked, LockMode::Shared, LockMode::Exclusive]);
         let (owner, range) = (self.generate_number(), self.generate_range());
-        Lock { kind: LockKind::Fcntl, owner, process_id: u32::MAX, range, mode }
+        Lock { kind: LockKind::Fcntl, owner, process_id: u32::MAX, range, mode, is_ofd_wait: false }
     }
 
     fn generate_change(&mut self) -> Change {

@@ -75,6 +75,7 @@ fn generate_request(harness: &mut Harness, rng: &mut SmallRng) -> SetLock {
         process_id: 0,
         range: ByteRange::new(start, start + rng.random_range(1..8)),
         mode: *[LockMode::Unlocked, LockMode::Shared, LockMode::Exclusive].choose(rng).unwrap(),
+        is_ofd_wait: false,
     };
     let poll_timeout = rng.random_bool(0.3).then_some(Duration::ZERO);
     SetLock { header: harness.create_header(), file: FILE, lock, poll_timeout }

@@ -1,17 +1,22 @@
 //! Advisory locks. They affect only other lock requests, never reads or commits.
 //!
-//! A lock belongs to an owner within a lease, survives a failover, and ends with the lease. A holder
-//! that commits only under that lease therefore cannot write after it has lost its locks.
+//! A lock belongs to an owner within a lease, and survives a failover. When the lease ends, the lock
+//! *expires*: it excludes nobody, but its owner can reclaim it under a new lease. The first
+//! conflicting request of another owner *revokes* all expired locks of that owner on the file.
+//! An owner that commits only while the lease of its locks is active therefore cannot write after
+//! another owner has had one of them.
 
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
 use super::RequestHeader;
-use crate::{ByteRange, FileKey, LeaseId, Request, Role, define_methods};
+use crate::{ByteRange, FileKey, LeaseId, Request, Role, Version, define_methods};
 
 define_methods! {
     321, Reader: FindLockConflict => Option<Lock>;
+    322, Reader: ReclaimLocks => Option<()>;
+    323, Reader: ProbeSharedFlock => Option<Version>;
 }
 
 impl Request for SetLock {
@@ -29,12 +34,11 @@ impl Request for SetLock {
     }
 }
 
-/// The most locks and waiting requests of one file.
-pub const MAX_LOCKS_PER_FILE: usize = 65_536;
+/// How long an expired lock can be reclaimed.
+pub const EXPIRED_LOCK_RETENTION: Duration = Duration::from_hours(24);
 
-/// Marks in [`Lock::process_id`] a wait of an open file description. That is no thread, so other threads
-/// can release its locks meanwhile, and the wait is part of no deadlock.
-pub const OFD_WAIT_FLAG: u32 = 1 << 31;
+/// The most held locks, expired locks and waiting requests of one file.
+pub const MAX_LOCKS_PER_FILE: usize = 65_536;
 
 /// Tells later holders that a holder of a lock may have removed the file. From feature level 3, the
 /// last one of a file outlives its lease.
@@ -44,6 +48,7 @@ pub const REMOVAL_MARKER: Lock = Lock {
     process_id: 0,
     range: ByteRange { start: 1 << 63, end: (1 << 63) + 1 },
     mode: LockMode::Shared,
+    is_ofd_wait: false,
 };
 
 /// Locks of different kinds never conflict, as on a local Linux file system.
@@ -53,11 +58,19 @@ pub enum LockKind {
     Flock,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// In order of strength.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum LockMode {
     Unlocked,
     Shared,
     Exclusive,
+}
+
+impl LockMode {
+    pub fn excludes(self, other: Self) -> bool {
+        use LockMode::{Exclusive, Shared};
+        matches!((self, other), (Exclusive, Shared | Exclusive) | (Shared, Exclusive))
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -65,11 +78,24 @@ pub struct Lock {
     pub kind: LockKind,
     /// Distinguishes the holders within one lease. The locks of one owner never conflict.
     pub owner: u64,
-    /// Only reported to those who find the lock, apart from [`OFD_WAIT_FLAG`].
+    /// Only reported to those who find the lock.
     pub process_id: u32,
     /// Not empty. It may extend beyond the largest file size.
     pub range: ByteRange,
     pub mode: LockMode,
+    /// Whether an open file description waits. That is no thread, so other threads can release its
+    /// locks meanwhile, and the wait is part of no deadlock.
+    #[serde(default)]
+    pub is_ofd_wait: bool,
+}
+
+impl Lock {
+    /// Returns whether this held lock conflicts with the `request` of another owner.
+    pub fn excludes(&self, request: &Self) -> bool {
+        self.kind == request.kind
+            && !self.range.intersect(request.range).is_empty()
+            && self.mode.excludes(request.mode)
+    }
 }
 
 /// Replaces what the owner holds in `lock.range`, and returns true.
@@ -85,6 +111,22 @@ pub struct SetLock {
     pub file: FileKey,
     pub lock: Lock,
     pub poll_timeout: Option<Duration>,
+}
+
+/// Moves the expired locks of `owner` to the lease of `header`. Returns `None` if that lease then
+/// has no lock of `owner` on the file. Owners that reclaim must choose their numbers at random.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReclaimLocks {
+    pub header: RequestHeader,
+    pub file: FileKey,
+    pub owner: u64,
+}
+
+/// Acts like a shared `flock` that is released at once, so it delays no other request. Returns the
+/// latest version at that instant, or `None` if an exclusive `flock` is held.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ProbeSharedFlock {
+    pub file: FileKey,
 }
 
 /// Returns a held lock that conflicts with `lock` of an owner in `lease`.

@@ -2,18 +2,19 @@
 
 use std::time::Duration;
 
-use piecelog_client::{Client, File};
+use piecelog_client::{Client, File, RequiredLocks};
 use piecelog_proto::namespace::NamespaceChange;
 use piecelog_proto::path::StorePath;
 use piecelog_proto::{ErrorKind, Result};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::fixture::{read_text, run_cluster};
+use crate::lock_holders::lock_file;
 use crate::path_races::connect_slow_client;
 
-async fn remove_journal(client: &Client, database: File) -> Result<()> {
+async fn remove_journal(client: &Client, locks: &RequiredLocks) -> Result<()> {
     let change = NamespaceChange::Remove { path: StorePath::parse("/journal").unwrap() };
-    client.change_namespace_under_leases(change, Default::default(), &[database]).await.map(drop)
+    client.change_namespace_under_locks(change, Default::default(), locks).await.map(drop)
 }
 
 #[test]
@@ -24,16 +25,19 @@ fn a_delayed_removal_applies_only_if_its_lease_is_valid() {
             client.create("/database", false).await.unwrap();
             client.create("/journal", false).await.unwrap();
             let (writer, machine) = connect_slow_client(cluster, "/database").await;
-            let database = writer.open("/database").await.unwrap().bind_lease().await.unwrap();
+            let database = writer.open("/database").await.unwrap();
+            let locks = lock_file(&database).await;
             // The query of the revision returns after 2 s, and the removal follows it.
             let delay_removal = async {
                 let network = &cluster.simulation.network;
                 sleep(Duration::from_millis(1500)).await;
                 network.set_added_latency(machine.host(), Duration::from_secs(delay_seconds));
-                sleep(Duration::from_secs(delay_seconds)).await;
+                let (successor, delay) =
+                    (client.open("/database").await.unwrap(), Duration::from_secs(delay_seconds));
+                futures::join!(timeout(delay, lock_file(&successor)), sleep(delay)).0.ok();
                 network.set_added_latency(machine.host(), Duration::ZERO);
             };
-            let (result, ()) = futures::join!(remove_journal(&writer, database), delay_removal);
+            let (result, ()) = futures::join!(remove_journal(&writer, &locks), delay_removal);
             assert_eq!(
                 result.map_err(|error| error.kind),
                 expected,
@@ -51,7 +55,9 @@ fn a_repeated_removal_returns_its_result_after_its_lease_has_ended() {
         client.create("/database", false).await.unwrap();
         client.create("/journal", false).await.unwrap();
         let (writer, machine) = connect_slow_client(cluster, "/database").await;
-        let database = writer.open("/database").await.unwrap().bind_lease().await.unwrap();
+        let database = writer.open("/database").await.unwrap();
+        let locks = lock_file(&database).await;
+        let lease_id = database.fetch_lease_id().await.unwrap();
         let lose_response = async {
             while client.lookup("/journal").await.is_ok() {
                 sleep(Duration::from_millis(50)).await;
@@ -66,16 +72,17 @@ fn a_repeated_removal_returns_its_result_after_its_lease_has_ended() {
                 sleep(Duration::from_secs(12)).await;
             }
         };
-        let (result, ()) = futures::join!(remove_journal(&writer, database.clone()), lose_response);
-        assert_eq!((result, database.has_lost_lease()), (Ok(()), true));
+        let (result, ()) = futures::join!(remove_journal(&writer, &locks), lose_response);
+        assert_eq!(result, Ok(()));
+        assert_ne!(database.fetch_lease_id().await.unwrap(), lease_id);
     });
 }
 
 /// Returns a handle of "/journal" that requires the lease of a lock of `holder` on "/database". The
 /// lease of the commit is another client's, so that only the former ends.
 async fn open_journal(writer: &Client, holder: &Client) -> File {
-    let database = holder.create("/database", false).await.unwrap().bind_lease().await.unwrap();
-    writer.create("/journal", true).await.unwrap().require_leases([&database])
+    let database = holder.create("/database", false).await.unwrap();
+    writer.create("/journal", true).await.unwrap().require_locks(lock_file(&database).await)
 }
 
 #[test]

@@ -141,8 +141,8 @@ fn a_pin_outlasts_a_long_partition_in_which_every_call_stays_fast() {
     run_scenarios(async |scenario| {
         let Scenario { client, file, .. } = scenario;
         file.write(0, DATA.into()).await.unwrap();
-        let holder = file.bind_lease().await.unwrap();
-        let snapshot = holder.pin(VersionSelector::Latest).await.unwrap();
+        let lease_id = file.fetch_lease_id().await.unwrap();
+        let snapshot = file.pin(VersionSelector::Latest).await.unwrap();
         let overwrite_file = async {
             for index in 0..100 {
                 let (data, start_time) = (Bytes::from(vec![index; DATA.len()]), Instant::now());
@@ -153,7 +153,7 @@ fn a_pin_outlasts_a_long_partition_in_which_every_call_stays_fast() {
                 sleep(Duration::from_millis(300)).await;
             }
             assert_eq!(snapshot.read(0, DATA.len() as u64).await.unwrap(), DATA);
-            assert!(!holder.has_lost_lease());
+            assert_eq!(file.fetch_lease_id().await, Ok(lease_id));
         };
         scenario.run_in_partition(overwrite_file).await;
     });

@@ -33,6 +33,8 @@ pub struct TestCluster {
     pub is_new_cluster: Cell<bool>,
     /// The machine ID with which nodes start.
     pub machine_id: Option<String>,
+    /// Applies to the nodes that start later. Zero lets holds end with the lease timeout.
+    pub hold_timeout: Duration,
     nodes: Vec<Option<Node>>,
 }
 
@@ -52,6 +54,7 @@ pub fn run_unstarted(seed: u64, spec: ClusterSpec, scenario: impl AsyncFnOnce(&m
             machines,
             is_new_cluster: Cell::new(true),
             machine_id: Some("original".into()),
+            hold_timeout: Duration::ZERO,
             nodes,
         })
         .await;
@@ -116,6 +119,7 @@ impl TestCluster {
         options.storage.store.segment_bytes = 8 << 20;
         options.is_new_cluster = self.is_new_cluster.get();
         options.machine_id.clone_from(&self.machine_id);
+        options.root.hold_timeout = self.hold_timeout;
         options.root.max_page_length = 100;
         options.history.max_lease_count = MAX_LEASE_COUNT;
         let start = Node::start(environment.clone(), self.configs.nodes[index].clone(), options);

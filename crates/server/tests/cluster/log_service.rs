@@ -77,8 +77,8 @@ fn lease_expires_only_after_a_whole_timeout_under_one_leader() {
 #[test]
 fn only_the_holder_uses_renews_or_closes_a_lease() {
     run_cluster(3, async |cluster, client| {
-        let file = client.create("/file", false).await.unwrap().bind_lease().await.unwrap();
-        let (key, id) = (file.key(), file.get_bound_lease_id().unwrap());
+        let file = client.create("/file", false).await.unwrap();
+        let (key, id) = (file.key(), file.fetch_lease_id().await.unwrap());
         stop_leader(cluster, client, &file).await;
         let other = &cluster.connect_client().await;
         for secret in [None, Some(LeaseSecret([0; 8]))] {
@@ -97,6 +97,7 @@ fn only_the_holder_uses_renews_or_closes_a_lease() {
             }
         }
         assert_eq!(file.truncate(0).await, Ok(Version(1)));
+        assert_eq!(file.fetch_lease_id().await, Ok(id));
 
         let request = OpenLease {
             group: key.group,
@@ -114,7 +115,8 @@ fn only_the_holder_uses_renews_or_closes_a_lease() {
 #[test]
 fn lowered_lease_timeout_ends_only_the_leases_of_silent_clients() {
     run_cluster(3, async |cluster, client| {
-        let file = client.create("/file", false).await.unwrap().bind_lease().await.unwrap();
+        let file = client.create("/file", false).await.unwrap();
+        let lease_id = file.fetch_lease_id().await.unwrap();
         let mut settings = client.router().get_map().settings;
         settings.lease_timeout = Duration::from_secs(1);
         let (administrator, request) =
@@ -126,6 +128,7 @@ fn lowered_lease_timeout_ends_only_the_leases_of_silent_clients() {
         sleep(Duration::from_secs(2)).await;
         assert_eq!(renew_lease(client, &file, silent_lease).await, Err(RpcError::LeaseEnded));
         assert_eq!(file.truncate(0).await, Ok(Version(1)));
+        assert_eq!(file.fetch_lease_id().await, Ok(lease_id));
     });
 }
 
@@ -141,7 +144,7 @@ fn lock_survives_a_failover_and_passes_on_when_its_lease_expires() {
                 settled: Default::default(),
             },
             file: file.key(),
-            lock: Lock { kind, owner: 1, process_id: 1, range, mode },
+            lock: Lock { kind, owner: 1, process_id: 1, range, mode, is_ofd_wait: false },
             poll_timeout: Some(MOST_OF_LEASE_TIMEOUT),
         };
         let holder = create_request(open_lease(client, &file).await);

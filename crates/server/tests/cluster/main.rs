@@ -16,6 +16,7 @@ mod hung_disks;
 mod hung_pieces;
 mod inline_writes;
 mod intents;
+mod lock_holders;
 mod log_disks;
 mod log_service;
 mod long_waits;

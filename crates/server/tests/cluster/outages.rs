@@ -26,6 +26,7 @@ pub const LOCK: Lock = Lock {
     process_id: 1,
     range: ByteRange { start: 0, end: 10 },
     mode: LockMode::Exclusive,
+    is_ofd_wait: false,
 };
 
 async fn pause_nodes(cluster: &TestCluster) {
@@ -107,9 +108,10 @@ fn pause_of_all_nodes_expires_no_tag_pin_version_or_collective_tag() {
 #[test]
 fn stall_of_the_log_disks_ends_no_lease() {
     run_cluster(3, async |cluster, client| {
-        let file = create_expiring_file(client).await.bind_lease().await.unwrap();
+        let file = create_expiring_file(client).await;
+        let lease_id = file.fetch_lease_id().await.unwrap();
         stall_disks(cluster).await;
-        assert_eq!(file.confirm_lease().await, Ok(()));
+        assert_eq!(file.fetch_lease_id().await, Ok(lease_id));
     });
 }
 
@@ -147,7 +149,8 @@ fn stall_of_the_log_disks_ends_no_hold() {
 #[test]
 fn repeated_failovers_end_only_the_lease_of_a_dead_client() {
     run_cluster(3, async |cluster, client| {
-        let file = client.create("/file", false).await.unwrap().bind_lease().await.unwrap();
+        let file = client.create("/file", false).await.unwrap();
+        let lease_id = file.fetch_lease_id().await.unwrap();
         let lease = open_lease(client, &file).await.into();
         let header = RequestHeader { lease, sequence: Sequence(0), settled: Default::default() };
         let request = SetLock { header, file: file.key(), lock: LOCK, poll_timeout: None };
@@ -158,6 +161,7 @@ fn repeated_failovers_end_only_the_lease_of_a_dead_client() {
             sleep(Duration::from_secs(7)).await;
         }
         assert_eq!(file.set_lock(LOCK, ready(())).await, Ok(true));
+        assert_eq!(file.fetch_lease_id().await, Ok(lease_id));
     });
 }
 
@@ -180,12 +184,12 @@ fn very_long_lease_timeout_is_lowered_within_minutes() {
     run_cluster(3, async |cluster, client| {
         set_lease_timeout(cluster, 30 * 86_400).await;
         let file = cluster.connect_client().await.open("/sentinel").await.unwrap();
-        let file = file.bind_lease().await.unwrap();
+        let lease_id = file.fetch_lease_id().await.unwrap();
         let abandoned_lease = open_lease(client, &file).await;
         set_lease_timeout(cluster, 10).await;
         sleep(Duration::from_secs(320)).await;
         assert!(renew_lease(client, &file, abandoned_lease).await.is_err());
-        assert_eq!(file.confirm_lease().await, Ok(()));
+        assert_eq!(file.fetch_lease_id().await, Ok(lease_id));
     });
 }
 
@@ -196,9 +200,9 @@ fn client_without_a_lease_adopts_a_lower_lease_timeout() {
         let file = cluster.connect_client().await.open("/sentinel").await.unwrap();
         set_lease_timeout(cluster, 1).await;
         sleep(Duration::from_secs(40)).await;
-        let file = file.bind_lease().await.unwrap();
+        let lease_id = file.fetch_lease_id().await.unwrap();
         sleep(Duration::from_secs(5)).await;
-        assert_eq!(file.confirm_lease().await, Ok(()));
+        assert_eq!(file.fetch_lease_id().await, Ok(lease_id));
     });
 }
 

@@ -10,6 +10,7 @@ use piecelog_proto::{GroupId, Version};
 use tokio::time::{sleep, timeout};
 
 use crate::fixture::{run_cluster, wait_until_resolved};
+use crate::lock_holders::lock_file;
 use crate::log_service::create_tag;
 use crate::separate_log_group::run_with_separate_log_group;
 
@@ -37,11 +38,8 @@ fn paths_and_leases_are_confirmed_without_a_link_to_the_root_leader() {
         assert_eq!(client.restore_path("/run/file@step", false).await, Ok(Version(1)));
         let [source, target] = ["/run", "/moved"].map(|path| StorePath::parse(path).unwrap());
         let change = NamespaceChange::Rename { source, target, replace: false };
-        let locked_files = [file.bind_lease().await.unwrap()];
-        client
-            .change_namespace_under_leases(change, Default::default(), &locked_files)
-            .await
-            .unwrap();
+        let locks = lock_file(&file).await;
+        client.change_namespace_under_locks(change, Default::default(), &locks).await.unwrap();
     });
 }
 

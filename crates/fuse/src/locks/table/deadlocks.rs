@@ -1,6 +1,6 @@
 //! Detects deadlocks of `fcntl` locks among the processes of this mount, across all files.
 
-use fuser::{Errno, LockOwner, LockType};
+use fuser::{Errno, LockOwner};
 use piecelog_client::FileKey;
 
 use super::LockTable;
@@ -31,17 +31,10 @@ impl LockTable {
     }
 
     fn list_blocking_owners(&self, key: FileKey, request: &LockRequest) -> Vec<LockOwner> {
-        let is_conflict = |(_, &held_type)| {
-            use LockType::{Read, Write};
-            matches!((held_type, request.lock_type), (_, Write) | (Write, Read))
-        };
-        let (holders, range) = (self.holders.lock(), request.range.start..request.range.end);
-        (holders.get(&key).into_iter().flatten())
-            .filter(|holder| {
-                holder.last_request.kind == request.kind && !holder.is_sender_of(request)
-            })
-            .filter(|holder| holder.ranges.overlapping(&range).any(is_conflict))
-            .map(|holder| holder.last_request.owner)
+        (self.entries.lock().get(&key).into_iter().flatten())
+            .filter(|entry| entry.request.kind == request.kind && !entry.is_sender_of(request))
+            .filter(|entry| entry.holder.excludes(request.range, request.mode))
+            .map(|entry| entry.request.owner)
             .collect()
     }
 }
