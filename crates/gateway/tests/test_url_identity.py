@@ -1,6 +1,10 @@
 """Immutable URLs, ETags and event IDs name one version of one file of one cluster."""
 
+import json
+import pickle
+import shutil
 from itertools import islice
+from urllib.parse import urlsplit
 
 import pytest
 from cluster_fixtures import Cluster
@@ -24,6 +28,36 @@ def test_clusters_share_no_url_or_etag(private_cluster, other_cluster, start_gat
     assert other_gateway.send_request(first.headers["Content-Location"]).status_code == 404
     headers = {"If-None-Match": first.headers["ETag"]}
     assert other_gateway.send_request("/files/grid", headers).text == "other"
+
+
+def form_cluster_again(cluster):
+    cluster.stop()
+    state_path = cluster.directory / "cluster.json"
+    state = json.loads(state_path.read_text())
+    for node in state["nodes"]:
+        shutil.rmtree(node["data_directory"])
+    state_path.write_text(json.dumps({**state, "is_new": True}))
+    cluster.start()
+
+
+def test_new_formation_accepts_no_url_or_pickle_of_the_first(private_cluster, start_gateway):
+    with piecelog.connect(private_cluster.config) as client:
+        file = client.create("/grid")
+        file.write(0, b"first")
+        pickled_file = pickle.dumps(file)
+    gateway = start_gateway(private_cluster)
+    immutable_url = gateway.send_request("/files/grid").headers["Content-Location"]
+    signed_url = urlsplit(gateway.get_json("/api/sign/grid")["url"])
+    form_cluster_again(private_cluster)
+    with piecelog.connect(private_cluster.config) as client:
+        other_file = client.create("/grid")
+        other_file.write(0, b"other")
+        assert other_file.id == file.id
+    gateway = start_gateway(private_cluster)
+    assert gateway.send_request(immutable_url).status_code == 404
+    assert gateway.send_request(f"{signed_url.path}?{signed_url.query}").status_code == 401
+    with pytest.raises(piecelog.InvalidArgumentError, match="new formation"):
+        pickle.loads(pickled_file)
 
 
 def test_event_id_applies_only_to_its_file(gateway, client, file, path):

@@ -219,3 +219,45 @@ pub struct VersionKey {
     file: FileKey,
     version: Version,
 }
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+    use std::time::Duration;
+
+    use piecelog_proto::cluster::{ClusterMap, DrainCause, NodeState};
+    use piecelog_proto::codec::{self, compact};
+
+    #[derive(serde::Deserialize)]
+    struct Membership {
+        map: ClusterMap,
+        departed_nodes: BTreeMap<u64, NodeState>,
+    }
+
+    #[test]
+    fn removals_and_failed_disks_move_into_the_states_of_the_map() {
+        let ([active, draining, lost], [has_lost_data, was_removed]) = ([0_u8, 1, 2], [1_u8, 2]);
+        let nodes = (1_u64..).zip([active, draining, draining, draining, lost, lost]);
+        let nodes =
+            nodes.map(|(id, state)| (id, ("name", "a:1", (true, true), "rack", true, state)));
+        let (settings, empty) =
+            ((Duration::MAX, 0_u64, Duration::ZERO, Duration::ZERO), vec![(); 0]);
+        let map = ((7_u64, 8_u64), settings, Vec::from_iter(nodes), [&empty; 3], (0_u64, &empty));
+        let pending_removals = vec![3_u64, 6];
+        let departed_nodes = vec![(4_u64, has_lost_data), (7, has_lost_data), (8, was_removed)];
+        let stored = compact::encode(&(map, &empty, pending_removals, departed_nodes));
+
+        let converted = crate::convert::<super::Membership>(&mut &stored[..]).unwrap();
+        let Membership { map, departed_nodes } = codec::decode(&converted).unwrap();
+        let expected_states = [
+            NodeState::Active,
+            NodeState::DRAINING,
+            NodeState::Draining { cause: DrainCause::Operator, then_remove: true },
+            NodeState::Draining { cause: DrainCause::FailedDisks, then_remove: false },
+            NodeState::Lost,
+            NodeState::Removed,
+        ];
+        assert_eq!(Vec::from_iter(map.nodes.values().map(|info| info.state)), expected_states);
+        assert_eq!(departed_nodes, [(7, NodeState::Lost), (8, NodeState::Removed)].into());
+    }
+}

@@ -15,7 +15,7 @@ use piecelog_sim_platform::{Machine, MessageFaults, Random, Simulation};
 
 use crate::clients::{Clients, SimulatedClient};
 use crate::node::SimulatedNode;
-use crate::parameters::{generate_node_options, generate_node_roles, generate_settings};
+use crate::parameters::{generate_node_options, generate_settings};
 
 const DATA_DIRECTORY: &str = "/data";
 const RESTART_INTERVAL: Duration = Duration::from_millis(200);
@@ -30,10 +30,13 @@ pub(crate) struct Cluster {
 
 impl Cluster {
     /// Starts the nodes of a new cluster. It has no TLS, whose keys cannot be seeded.
-    pub(crate) fn start(simulation: Simulation, is_coded: bool) -> Result<Self> {
+    pub(crate) fn start(
+        simulation: Simulation,
+        generate_roles: impl FnOnce(&Random) -> Vec<NodeRoles>,
+    ) -> Result<Self> {
         let random = &simulation.random;
         let settings = generate_settings(random);
-        let roles = generate_node_roles(random, is_coded).into_iter().enumerate();
+        let roles = generate_roles(random).into_iter().enumerate();
         let nodes = roles.map(|(index, roles)| describe_node(index, roles)).collect();
         let spec = ClusterSpec { nodes, settings: settings.clone(), uses_tls: false };
         tracing::info!(?spec, "starting the cluster");

@@ -6,6 +6,7 @@
 mod coded;
 mod disks;
 mod former_members;
+pub(crate) mod recovery;
 mod small_stores;
 
 use std::rc::Rc;
@@ -74,6 +75,9 @@ pub enum Episode {
     /// The groups move to new nodes while a member is stopped. The new nodes crash just after the
     /// groups were assigned back, and the stopped member returns.
     FormerMemberReturns,
+    /// Two log disks are lost, twice, and `node recover` continues from a survivor that lags. It has a
+    /// cluster and a model of its own, and is never chosen at random.
+    Recovery,
     /// Like `overwrites-fill-disks`, with smaller stores and writes, and with all clients running.
     OverwritesUnderLoad,
     /// Like `full-cluster-growth`, with smaller stores and writes, and with all clients running.
@@ -109,6 +113,7 @@ impl Episode {
             Self::FullClusterGrowth => script.add_nodes_to_full_cluster().await?,
             Self::FailedDataDirectory => script.fail_data_directory().await?,
             Self::FormerMemberReturns => script.return_former_member().await?,
+            Self::Recovery => unreachable!("`run_seed` runs this episode in place of the workload"),
             Self::OverwritesUnderLoad => script.fill_disks_under_load().await?,
             Self::GrowthUnderLoad => script.add_nodes_under_load().await?,
             Self::GrowthOfSmallStores => script.add_nodes_to_small_stores().await?,

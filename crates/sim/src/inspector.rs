@@ -269,7 +269,7 @@ fn check_map(map: &ClusterMap, cluster: &Cluster) -> Result<()> {
 }
 
 /// Repeats `check` until it succeeds, and otherwise returns its last error.
-async fn wait_until(condition: &str, check: impl AsyncFn() -> Result<()>) -> Result<()> {
+pub(crate) async fn wait_until(condition: &str, check: impl AsyncFn() -> Result<()>) -> Result<()> {
     let deadline = Instant::now() + CONVERGENCE_TIMEOUT;
     loop {
         sleep(POLL_INTERVAL).await;

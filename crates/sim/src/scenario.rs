@@ -13,7 +13,9 @@ use piecelog_sim_platform::Simulation;
 
 use crate::Episode;
 use crate::cluster::Cluster;
+use crate::episode::recovery;
 use crate::inspector::{CONVERGENCE_TIMEOUT, Inspector};
+use crate::parameters::generate_node_roles;
 
 const EPISODE_COUNT: usize = 3;
 
@@ -36,31 +38,21 @@ pub fn run_seed(
     history_path: Option<&Path>,
 ) -> Result<Summary> {
     Simulation::run(seed, async |simulation| {
-        let cluster = Cluster::start(simulation.clone(), is_coded || seed % 3 == 2)?;
-        let result = tokio::select! {
-            biased;
-            result = Box::pin(run_episodes(&cluster, episode)) => result,
-            never = cluster.supervise_nodes() => match never {},
+        let (is_coded, is_recovery) =
+            (is_coded || seed % 3 == 2, episode == Some(Episode::Recovery));
+        let generate_roles =
+            if is_recovery { recovery::generate_roles } else { generate_node_roles };
+        let cluster =
+            Cluster::start(simulation.clone(), |random| generate_roles(random, is_coded))?;
+        let report = if is_recovery {
+            run_supervised(&cluster, recovery::run_recoveries(&cluster)).await?
+        } else {
+            let result = run_supervised(&cluster, run_episodes(&cluster, episode)).await;
+            let report = check_recorded_history(&cluster, history_path)?;
+            result?;
+            ensure!(report.is_success(), "the check of the history is inconclusive\n{report}");
+            report
         };
-        cluster.list_machines().iter().for_each(|machine| machine.kill_process());
-        let history = cluster.clients.recorder.take_history();
-        if let Some(path) = history_path {
-            std::fs::write(path, format_history(&history))?;
-        }
-        let settings = cluster.settings.to_cluster_settings();
-        let options = CheckOptions {
-            retention: settings.retention,
-            lease_timeout: settings.lease_timeout,
-            ..CheckOptions::default()
-        };
-        let report = check_history(&history, &options);
-        ensure!(
-            report.violation_count == 0,
-            "the history violates {:?}\n{report}",
-            report.violations[0].promise
-        );
-        result?;
-        ensure!(report.is_success(), "the check of the history is inconclusive\n{report}");
         let simulated_time = simulation.start_time.elapsed();
         let state = (
             simulated_time,
@@ -70,6 +62,38 @@ pub fn run_seed(
         let fingerprint = BuildHasherDefault::<DefaultHasher>::new().hash_one(state);
         Ok(Summary { report, simulated_time, fingerprint })
     })
+}
+
+/// Restarts the nodes that exit during `steps`, and kills all processes afterwards.
+async fn run_supervised<T>(cluster: &Cluster, steps: impl Future<Output = T>) -> T {
+    let result = tokio::select! {
+        biased;
+        result = Box::pin(steps) => result,
+        never = cluster.supervise_nodes() => match never {},
+    };
+    cluster.list_machines().iter().for_each(|machine| machine.kill_process());
+    result
+}
+
+/// Fails if the history violates a promise.
+fn check_recorded_history(cluster: &Cluster, history_path: Option<&Path>) -> Result<CheckReport> {
+    let history = cluster.clients.recorder.take_history();
+    if let Some(path) = history_path {
+        std::fs::write(path, format_history(&history))?;
+    }
+    let settings = cluster.settings.to_cluster_settings();
+    let options = CheckOptions {
+        retention: settings.retention,
+        lease_timeout: settings.lease_timeout,
+        ..CheckOptions::default()
+    };
+    let report = check_history(&history, &options);
+    ensure!(
+        report.violation_count == 0,
+        "the history violates {:?}\n{report}",
+        report.violations[0].promise
+    );
+    Ok(report)
 }
 
 async fn run_episodes(cluster: &Cluster, episode: Option<Episode>) -> Result<()> {
@@ -99,6 +123,7 @@ async fn run_workload(
     random_episodes.retain(|episode| {
         !matches!(episode, Episode::GrowthUnderLoad | Episode::GrowthOfSmallStores)
     });
+    random_episodes.retain(|&episode| episode != Episode::Recovery);
     clients.start_processes();
     for _ in 0..EPISODE_COUNT {
         let episode = episode.unwrap_or_else(|| {

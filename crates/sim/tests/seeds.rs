@@ -74,6 +74,7 @@ define_tests! {
     writes_resume_after_overwrites_under_load: Some(Episode::OverwritesUnderLoad), 4;
     added_nodes_relieve_a_full_cluster: Some(Episode::FullClusterGrowth), 4;
     the_pieces_of_a_failed_disk_regain_their_redundancy: Some(Episode::FailedDataDirectory), 4;
+    two_recoveries_reuse_no_version_and_keep_what_the_survivor_knew: Some(Episode::Recovery), 20;
     a_former_member_revives_no_group: Some(Episode::FormerMemberReturns), 4;
 }
 

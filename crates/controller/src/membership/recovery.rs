@@ -15,7 +15,11 @@ use super::Membership;
 impl Membership {
     /// Continues from `map` if it is newer, and enables at least format version 3.
     pub fn adopt_map(&mut self, mut map: Arc<ClusterMap>) {
-        if map.version > self.map.version {
+        // The raise to format version 4 takes a map version that the lost majority may have used.
+        let is_missed_change = map.version == self.map.version
+            && self.map.has_format_version(MIN_FORMAT_VERSION)
+            && !map.has_format_version(MIN_FORMAT_VERSION);
+        if map.version > self.map.version || is_missed_change {
             for (&node, own) in &self.map.nodes {
                 let final_state = own.state.get_final_state();
                 let has_details = map.has_format_version(MIN_FORMAT_VERSION);

@@ -117,3 +117,17 @@ fn a_successor_continues_a_removal_but_not_a_drain_for_failed_disks() {
         assert_eq!([2, 20].map(|node| membership.map.nodes[&NodeId(node)].state), expected);
     }
 }
+
+#[test]
+fn a_recovery_during_the_migration_adopts_a_missed_change_and_keeps_a_removal() {
+    let mut membership = create_membership(5);
+    change_node(&mut membership, 1, NodeChange::Remove).unwrap();
+    let mut old_map = ClusterMap { format_version: 3, ..ClusterMap::clone(&membership.map) };
+    for node in [1, 2] {
+        old_map.nodes.get_mut(&NodeId(node)).unwrap().state = NodeState::DRAINING;
+    }
+    membership.adopt_map(old_map.into());
+    let states = [1, 2].map(|node| membership.map.nodes[&NodeId(node)].state);
+    let removal = NodeState::Draining { cause: DrainCause::Operator, then_remove: true };
+    assert_eq!(states, [removal, NodeState::DRAINING]);
+}

@@ -1,12 +1,10 @@
 //! Fetches, and the repair of missing and corrupt copies within one epoch.
 
 use std::os::unix::fs::FileExt;
-use std::time::Duration;
 
 use bytes::Bytes;
 use piecelog_proto::NodeId;
 use piecelog_proto::checksum::compute_checksum;
-use piecelog_proto::cluster::NodeState;
 use piecelog_proto::membership::NodeChange;
 use piecelog_proto::storage::{FetchParts, Fragment, FragmentStatus, PartKind};
 
@@ -100,28 +98,4 @@ async fn fail_writes(fixture: &Fixture) -> (NodeId, NodeChange) {
 async fn a_node_whose_writes_keep_failing_drains_itself() {
     let fixture = Fixture::start(3).await;
     assert_eq!(fail_writes(&fixture).await, (NodeId(3), NodeChange::DrainFailedDisks));
-}
-
-/// Known issue: before format version 3, the root group cannot tell this drain from an operator's.
-#[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the node has not cancelled its drain")]
-async fn a_node_cancels_its_own_drain_at_format_version_2() {
-    let mut fixture = Fixture::start(3).await;
-    fixture.mock.lock().change_map(|map| map.format_version = 2);
-    let (node, _) = fail_writes(&fixture).await;
-    fixture
-        .mock
-        .lock()
-        .change_map(|map| map.nodes.get_mut(&node).unwrap().state = NodeState::DRAINING);
-    fixture.stop_node(3);
-    let directory = fixture.get_directory(3).join("pieces");
-    std::fs::remove_file(&directory).unwrap();
-    std::fs::rename(fixture.get_directory(30), &directory).unwrap();
-    fixture.start_node(3).await;
-    let activation = wait_until(async || {
-        let (_, change) = *fixture.mock.lock().node_changes.last().unwrap();
-        matches!(change, NodeChange::Activate | NodeChange::ActivateRecoveredDisks)
-    });
-    let result = tokio::time::timeout(Duration::from_secs(5), activation).await;
-    result.expect("the node has not cancelled its drain");
 }
