@@ -28,10 +28,11 @@ alone loses no token, and ends none. URLs and pickles carry the same ID, which i
 | A count of recoveries in the map | It is lost with the other nodes. File IDs use it, because a colliding file can only be on a node that has the map |
 | Random | Unique, but a repetition may continue below the first. Death queue cursors and map versions then never catch up |
 | The time in microseconds | Ordered and below 2^53, but a reset clock repeats it |
-| **The larger of the time and 2^32 plus 44 random bits** | Chosen. With a useless clock, n lost versions collide with a probability of n / 2^44 |
+| **The time if it is at least 2^32 ahead, and else 2^32 plus 44 random bits** | Chosen. With a useless clock, n lost versions collide with a probability of n / 2^44 |
 
 A replica that starts as the only voter skips again, because no peer can show that its disk was restored. The root group does not, since that
-would end the admin token at a restart.
+would end the admin token at a restart. Two epochs within 72 minutes therefore give random numbers, and a later recovery from a copy that
+precedes both never reclaims their pieces. Nanoseconds would avoid that, but lease IDs appear in JSON.
 
 ## Dead data
 
@@ -45,3 +46,7 @@ would end the admin token at a restart.
 The last option changes no replicated state, costs no index memory, and also covers overwrites and removals. Its cost is that a log node which
 is down and not replaced lets storage nodes fill to 75%, where they stop waiting. The earlier entry
 rejected this design because it assumed that the wait has no limit.
+
+The first version was wrong, and passed its directed test. A storage node waited with a batch of dead pieces, and the recovered group, whose only
+voter had logged everything, released it. The simulator found that in 3 of 20 seeds. The answer now names the group's epoch, and a node asks for
+the deaths again when that has changed.

@@ -12,7 +12,7 @@ use piecelog_proto::log::{
 };
 use piecelog_proto::publication::{DiffVersions, GetRetention, ListVersions};
 use piecelog_proto::reclamation::{
-    GetPieceStates, ListDeadPieces, ListLiveChunks, PieceState, WaitForAllVoters,
+    GetPieceStates, ListDeadPieces, ListLiveChunks, LogEpoch, PieceState, WaitForAllVoters,
 };
 use piecelog_proto::{
     ErrorKind, FileId, GroupId, Request, Result, Role, RpcError, Version, format_error,
@@ -63,9 +63,13 @@ impl<R: Request> Query<R> {
     }
 }
 
-async fn wait_for_all_voters(group: Arc<LogGroup>, _: WaitForAllVoters) -> Result<(), RpcError> {
+async fn wait_for_all_voters(
+    group: Arc<LogGroup>,
+    _: WaitForAllVoters,
+) -> Result<LogEpoch, RpcError> {
     let result = tokio::time::timeout(VOTER_TIMEOUT, group.replica.wait_for_all_voters()).await;
-    result.map_err(|_| format_error!(Unavailable, "a voter lacks committed entries"))?
+    result.map_err(|_| format_error!(Unavailable, "a voter lacks committed entries"))??;
+    Ok(group.replica.read_state().get_epoch())
 }
 
 impl GroupRoutes<'_> {

@@ -18,14 +18,19 @@ define_methods! {
     502, Reader: ListLivePieces => LivePieces;
     503, Node: ListDeadChunks => DeadChunkPage;
     504, Reader: ListLiveChunks => LiveChunks;
-    509, Node: WaitForAllVoters => ();
+    509, Node: WaitForAllVoters => LogEpoch;
 }
 
 /// The most pieces in one [`GetPieceStates`] request or one [`DeadPieces`] page.
 pub const MAX_PIECES_PER_QUERY: usize = 16_384;
 
+/// Changes with each recovery of a log group, which may revive data that was dead.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LogEpoch(pub u64);
+
 /// Succeeds once every voter of `group` that is not lost has logged all entries that were committed
-/// before the request. No survivor of the group then refers to data that was dead at that time.
+/// before the request. No survivor of the group then refers to data that has died in the
+/// returned epoch before that time.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct WaitForAllVoters {
     pub group: GroupId,

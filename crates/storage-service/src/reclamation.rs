@@ -18,6 +18,7 @@ use piecelog_proto::reclamation::{
 use piecelog_proto::{GroupId, LeaseId, PieceId, RpcError, Sequence, StorageGroupId};
 use tokio::time::Instant;
 
+use self::deletion_gate::DeletionGate;
 use super::node::{QUERY_TIMEOUT, StorageNode};
 
 /// A piece that was reported unsettled is asked about again after this many `reclamation_interval`s.
@@ -67,9 +68,22 @@ fn adapt_interval(interval: Duration, piece_count: usize, max_interval: Duration
     interval.mul_f64(factor).clamp(max_interval / MAX_ROUNDS_PER_INTERVAL, max_interval)
 }
 
+/// Returns false, and deletes nothing, if the report of the deaths must be repeated.
+async fn delete_pieces(node: &StorageNode, gate: &mut DeletionGate, pieces: Vec<PieceId>) -> bool {
+    if !pieces.is_empty() && !gate.confirm_deaths(node).await {
+        return false;
+    }
+    for pieces in pieces.chunks(DELETES_PER_STEP) {
+        node.store.delete_pieces(pieces.iter().copied());
+        tokio::task::yield_now().await;
+    }
+    true
+}
+
 struct Reclaimer {
     node: Arc<StorageNode>,
     log_group: GroupId,
+    gate: DeletionGate,
     death_cursors: BTreeMap<StorageGroupId, u64>,
     /// The full comparisons in progress, each with the last piece that it has listed.
     scans: BTreeMap<StorageGroupId, PieceId>,
@@ -86,6 +100,7 @@ impl Reclaimer {
         Self {
             node: node.clone(),
             log_group,
+            gate: DeletionGate::new(log_group),
             death_cursors: BTreeMap::new(),
             scans: BTreeMap::new(),
             due_pieces: Vec::new(),
@@ -137,7 +152,7 @@ impl Reclaimer {
         Ok(())
     }
 
-    /// Deletes one page from the queue of each storage group. Returns whether a page was full.
+    /// Deletes one page from the queue of each storage group. Returns whether more may remain.
     async fn read_death_queues(&mut self) -> Result<bool, RpcError> {
         let cursors: Vec<_> = (self.node.store.list_storage_groups().into_iter())
             .map(|id| (id, self.death_cursors.get(&id).copied().unwrap_or(0)))
@@ -151,8 +166,11 @@ impl Reclaimer {
         let has_more = pages.iter().any(|page| page.pieces.len() >= MAX_PIECES_PER_QUERY);
         let create_id = |&(lease, sequence)| PieceId { group: request.group, lease, sequence };
         let pieces = Vec::from_iter(pages.iter().flat_map(|page| &page.pieces).map(create_id));
-        self.death_count += pieces.len();
-        self.delete_pieces(pieces).await;
+        let piece_count = pieces.len();
+        if !delete_pieces(&self.node, &mut self.gate, pieces).await {
+            return Ok(true);
+        }
+        self.death_count += piece_count;
         for ((storage_group, _), page) in request.cursors.into_iter().zip(pages) {
             self.death_cursors.insert(storage_group, page.next_cursor);
             if page.has_gap {
@@ -173,7 +191,10 @@ impl Reclaimer {
                 let entries = pieces.iter().zip(&states);
                 entries.filter_map(move |(&piece, &state)| (state == expected).then_some(piece))
             };
-            self.delete_pieces(select_pieces(PieceState::Dead).collect()).await;
+            let dead_pieces = select_pieces(PieceState::Dead).collect();
+            if !delete_pieces(&self.node, &mut self.gate, dead_pieces).await {
+                continue;
+            }
             let unsettled_pieces = select_pieces(PieceState::Unsettled).collect();
             self.due_pieces.truncate(self.due_pieces.len() - pieces.len());
             let delay = self.node.options.reclamation_interval * UNSETTLED_INTERVAL_COUNT;
@@ -181,16 +202,6 @@ impl Reclaimer {
         }
         self.due_pieces.shrink_to_fit();
         Ok(())
-    }
-
-    async fn delete_pieces(&self, pieces: Vec<PieceId>) {
-        if !pieces.is_empty() {
-            deletion_gate::wait_until_deletable(&self.node, self.log_group).await;
-        }
-        for pieces in pieces.chunks(DELETES_PER_STEP) {
-            self.node.store.delete_pieces(pieces.iter().copied());
-            tokio::task::yield_now().await;
-        }
     }
 
     fn begin_scan(&mut self, storage_group: StorageGroupId) {

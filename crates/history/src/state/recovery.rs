@@ -1,11 +1,18 @@
 //! Continues from a replica that may lack committed entries, after `node recover`.
 
+use piecelog_proto::reclamation::LogEpoch;
+
 use super::LogState;
 
 /// The distance by which formats 1 to 3 advanced every counter.
 pub(super) const LEGACY_SKIP_COUNT: u64 = 1 << 32;
 
 impl LogState {
+    /// Only a recovery changes the base of the death queues.
+    pub fn get_epoch(&self) -> LogEpoch {
+        LogEpoch(self.context.deaths.base_cursor)
+    }
+
     /// `count_skipped` maps the value of a counter to the number of values that it must skip.
     pub(super) fn begin_epoch(&mut self, count_skipped: impl Fn(u64) -> u64) {
         for id in self.context.leases.iter().map(|(id, _)| id).collect::<Vec<_>>() {

@@ -44,10 +44,10 @@ impl CounterSkip {
     /// Returns the number of values to skip in a counter whose next value is `next_value`.
     pub fn count_skipped(self, next_value: u64) -> u64 {
         let unix_us = self.unix_ms.saturating_mul(1000);
-        let random_count = MAX_LOST_COUNT + self.random % (1 << RANDOM_SKIP_BITS);
-        match unix_us < MAX_EXACT_NUMBER {
-            true => random_count.max(unix_us.saturating_sub(next_value)),
-            false => random_count,
+        if (next_value + MAX_LOST_COUNT..MAX_EXACT_NUMBER).contains(&unix_us) {
+            unix_us - next_value
+        } else {
+            MAX_LOST_COUNT + self.random % (1 << RANDOM_SKIP_BITS)
         }
     }
 }

@@ -109,6 +109,8 @@ fn a_survivor_keeps_a_tag_that_was_compacted_in_its_absence() {
         cluster.start_nodes(indexes.clone()).await;
         let client = cluster.connect_client().await;
         cluster.recover_groups(&client, &lost_nodes).await;
+        // Storage nodes must not act on the deaths that only the lost voters knew.
+        sleep(Duration::from_secs(30)).await;
         let client = cluster.connect_client().await;
         let snapshot = client.pin("/grid@step").await.unwrap();
         let data = snapshot.read(0, 1_000_000).await.expect("the tagged version is unreadable");
@@ -221,4 +223,42 @@ fn a_restored_survivor_reuses_no_version() {
             assert_ne!(versions[0], versions[1]);
         });
     }
+}
+
+/// Known issue: the second epoch has random lease IDs above the time, which the repeated recovery
+/// takes for future ones.
+#[test]
+#[should_panic(expected = "the lost piece remains")]
+fn a_repeated_recovery_reclaims_the_pieces_of_two_lost_epochs() {
+    let mut spec = create_spec(6);
+    for (index, node) in spec.nodes.iter_mut().enumerate() {
+        node.roles = NodeRoles { log: index < 3, storage: index >= 3 };
+    }
+    run_unstarted(1, spec, async |cluster| {
+        cluster.start_nodes(0..6).await;
+        cluster.connect_client().await.create("/file", false).await.unwrap();
+        cluster.wait_until_ready().await;
+        cluster.cut_power(0);
+        let image = cluster.machines[0].disk().copy_files();
+        recover_from_first_node(cluster).await;
+        cluster.cut_power(0);
+        cluster.start_nodes(0..3).await;
+        cluster.wait_until_ready().await;
+        let file = cluster.connect_client().await.open("/file").await.unwrap();
+        file.append("lost".into()).await.unwrap();
+
+        cluster.cut_power(0);
+        cluster.machines[0].disk().restore_files(image);
+        recover_from_first_node(cluster).await;
+        cluster.start_nodes(1..3).await;
+        wait_until_resolved(async || {
+            let usage = cluster.get_node(3).measure_usage().unwrap();
+            usage
+                .group_bytes
+                .values()
+                .any(|&bytes| bytes > 0)
+                .then(|| "the lost piece remains".into())
+        })
+        .await;
+    });
 }

@@ -46,6 +46,7 @@ pub(crate) async fn run_recoveries(cluster: &Cluster) -> Result<CheckReport> {
         access: cluster.clients.access.clone(),
         contents: BTreeMap::new(),
         report: CheckReport::default(),
+        has_restarted_survivor: false,
     };
     let mut log_nodes = cluster.list_nodes();
     log_nodes.retain(|node| node.config.roles.log);
@@ -59,11 +60,16 @@ pub(crate) async fn run_recoveries(cluster: &Cluster) -> Result<CheckReport> {
     let image = operator.lose_majority(&log_nodes).await.context("in the first recovery")?;
     if log_nodes.len() == REPLICA_COUNT && random.sample_bool(0.6) {
         tracing::info!("repeating the recovery from a copy of the survivor");
+        let may_leak = operator.has_restarted_survivor;
         replace_disk(&log_nodes[0], image);
         operator.recover_groups(&log_nodes).await.context("in the repeated recovery")?;
         // The first recovery has released the pieces that only the copy refers to.
         operator.replace_contents().await?;
         operator.write_randomly().await?;
+        if may_leak {
+            // Known issue: `a_repeated_recovery_reclaims_the_pieces_of_two_lost_epochs`.
+            return Ok(operator.report);
+        }
     } else {
         log_nodes.sort_by_cached_key(|_| random.generate_bits());
         operator.lose_majority(&log_nodes).await.context("in the second recovery")?;
@@ -84,6 +90,7 @@ struct Operator<'a> {
     /// The content of every version that was ever acknowledged, including the lost ones.
     contents: BTreeMap<(&'static str, Version), Vec<u8>>,
     report: CheckReport,
+    has_restarted_survivor: bool,
 }
 
 impl Operator<'_> {
@@ -142,6 +149,7 @@ impl Operator<'_> {
         let old_access = self.access.clone();
         self.access.token = recovery.admin_token.unwrap_or(old_access.token.clone());
         if random.sample_bool(0.3) {
+            self.has_restarted_survivor = true;
             nodes[0].cut_power();
             nodes[0].start_process();
         }

@@ -7,12 +7,12 @@ use piecelog_proto::{GroupId, PieceId};
 use tokio::time::Instant;
 
 use super::DELETES_PER_STEP;
-use super::deletion_gate::wait_until_deletable;
+use super::deletion_gate::DeletionGate;
 use crate::node::{QUERY_TIMEOUT, StorageNode};
 
 pub async fn release_dead_chunks(node: Arc<StorageNode>, group: GroupId) {
     let router = &node.cluster_router;
-    let mut cursor = DeadChunkCursor::default();
+    let (mut cursor, mut gate) = (DeadChunkCursor::default(), DeletionGate::new(group));
     loop {
         node.sleep_with_jitter(node.options.reclamation_interval).await;
         loop {
@@ -20,8 +20,8 @@ pub async fn release_dead_chunks(node: Arc<StorageNode>, group: GroupId) {
                 ListDeadChunks { group, storage_groups: node.store.list_storage_groups(), cursor };
             let deadline = Instant::now() + QUERY_TIMEOUT;
             let Ok(page) = router.call_group(group, &request, deadline).await else { break };
-            if !page.pieces.is_empty() {
-                wait_until_deletable(&node, group).await;
+            if !page.pieces.is_empty() && !gate.confirm_deaths(&node).await {
+                continue;
             }
             for pieces in page.pieces.chunks(DELETES_PER_STEP) {
                 for &DeadChunks { piece: (lease, sequence), ref chunks, .. } in pieces {

@@ -5,7 +5,7 @@
 
 use piecelog_proto::GroupId;
 use piecelog_proto::cluster::NodeState;
-use piecelog_proto::reclamation::WaitForAllVoters;
+use piecelog_proto::reclamation::{LogEpoch, WaitForAllVoters};
 use tokio::time::Instant;
 
 use crate::node::{QUERY_TIMEOUT, StorageNode};
@@ -14,23 +14,43 @@ use crate::node::{QUERY_TIMEOUT, StorageNode};
 /// only while this share of its capacity is free.
 const MIN_FREE_PERCENT: u64 = 25;
 
-/// Returns once `node` may delete the data of `group` that was reported dead before this call.
-pub async fn wait_until_deletable(node: &StorageNode, group: GroupId) {
-    let wait_for_voters = async {
-        let (router, request) = (&node.cluster_router, WaitForAllVoters { group });
-        while router.call_group(group, &request, Instant::now() + QUERY_TIMEOUT).await.is_err() {
-            node.sleep_with_jitter(node.options.reclamation_interval).await;
+pub struct DeletionGate {
+    group: GroupId,
+    /// The epoch in the last answer, which precedes the report of any death that is checked next.
+    epoch: Option<LogEpoch>,
+}
+
+impl DeletionGate {
+    pub fn new(group: GroupId) -> Self {
+        Self { group, epoch: None }
+    }
+
+    /// Returns whether `node` may delete the data that was reported dead since the last call. If not,
+    /// a recovery may have discarded its death, and the caller must ask for a new report.
+    pub async fn confirm_deaths(&mut self, node: &StorageNode) -> bool {
+        if !can_keep_dead_data(node) {
+            return true;
         }
-    };
-    let wait_for_urgency = async {
-        while can_keep_dead_data(node) {
-            tokio::time::sleep(node.options.reclamation_interval / 4).await;
+        let wait_for_shortage = async {
+            while can_keep_dead_data(node) {
+                tokio::time::sleep(node.options.reclamation_interval / 4).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            epoch = wait_for_voters(node, self.group) => self.epoch.replace(epoch) == Some(epoch),
+            () = wait_for_shortage => false,
         }
-    };
-    tokio::select! {
-        biased;
-        () = wait_for_urgency => {}
-        () = wait_for_voters => {}
+    }
+}
+
+async fn wait_for_voters(node: &StorageNode, group: GroupId) -> LogEpoch {
+    loop {
+        let (request, deadline) = (WaitForAllVoters { group }, Instant::now() + QUERY_TIMEOUT);
+        if let Ok(epoch) = node.cluster_router.call_group(group, &request, deadline).await {
+            return epoch;
+        }
+        node.sleep_with_jitter(node.options.reclamation_interval).await;
     }
 }
 

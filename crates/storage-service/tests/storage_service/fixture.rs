@@ -11,7 +11,9 @@ use piecelog_controller::storage_commands::apply_storage_commands;
 use piecelog_proto::checksum::compute_chunk_checksums;
 use piecelog_proto::cluster::{ClusterMap, NodeInfo, NodeRoles, NodeState, StorageGroup};
 use piecelog_proto::membership::{ChangeNode, NodeChange};
-use piecelog_proto::reclamation::{DeadPieces, GetPieceStates, ListDeadPieces, PieceState};
+use piecelog_proto::reclamation::{
+    DeadPieces, GetPieceStates, ListDeadPieces, LogEpoch, PieceState, WaitForAllVoters,
+};
 use piecelog_proto::repair::{ChangeStorageGroups, CopyStatus, StorageCommand, VerifyParts};
 use piecelog_proto::storage::{GetStorageStatus, StorageStatus, UploadCause, UploadPart};
 use piecelog_proto::*;
@@ -307,9 +309,7 @@ fn create_mock_router(environment: &Environment, mock: &Arc<Mutex<MockState>>) -
     let mut router = Router::new(environment.clone());
     router.add_async_handler(mock, async |mock, request| Ok(mock.lock().get_piece_states(request)));
     router.add_async_handler(mock, async |mock, request| Ok(mock.lock().list_dead_pieces(request)));
-    router.add_async_handler(mock, async |_, _: piecelog_proto::reclamation::WaitForAllVoters| {
-        Ok(())
-    });
+    router.add_async_handler(mock, async |_, _: WaitForAllVoters| Ok(LogEpoch::default()));
     router.add_async_handler(mock, async |mock, ChangeStorageGroups { commands }| {
         Ok(mock.lock().change_map(|map| apply_storage_commands(map, &commands)))
     });
