@@ -79,7 +79,10 @@ pub async fn rebuild_groups(client: &Client, lost_nodes: &[String]) -> Result<Re
             Err(RpcError::Failed(error)) if recovery.groups.is_empty() => {
                 return Err(repair_after_refusal(client, &map, error).await);
             }
-            Err(error) => return Err(describe_incomplete_recovery(error)),
+            Err(error) => {
+                let cause = format_args!("{error}; every log node must run or be named as lost");
+                return Err(describe_incomplete_recovery(cause));
+            }
         }
         if recovery.admin_token.is_some() {
             break;

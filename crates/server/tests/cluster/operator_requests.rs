@@ -199,8 +199,12 @@ fn a_recovery_does_not_count_on_a_voter_that_was_removed() {
         cluster.cut_power(0);
         let added_index = cluster.add_node().await;
         cluster.wait_for_map(|map| map.nodes.len() == 7).await;
-        change_node(&client, cluster.get_node_id(1), NodeChange::Remove).await.unwrap();
+        let removed = cluster.get_node_id(1);
+        change_node(&client, removed, NodeChange::Remove).await.unwrap();
         cluster.wait_for_failure(1).await;
+        // Otherwise only the lost nodes know of the removal, and the operator must name that node too.
+        let mut maps = cluster.get_node(3).context().cluster_router.subscribe_map();
+        maps.wait_for(|map| !map.nodes.contains_key(&removed)).await.unwrap();
         [2, added_index].into_iter().for_each(|index| cluster.wipe_node(index));
         cluster.start_nodes([0]).await;
         let names = [2, added_index].map(|index| cluster.configs.nodes[index].name.clone());
