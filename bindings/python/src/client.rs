@@ -7,8 +7,7 @@ use piecelog_client::{
     ClientOptions, ErrorKind, FileId, FileKey, FileStatus, blocking, find_config_path, load_config,
 };
 use piecelog_proto::codec::{DecodeError, decode, encode};
-use piecelog_proto::namespace::{ChangeOptions, NamespaceChange};
-use piecelog_proto::path::StorePath;
+use piecelog_proto::namespace::{ChangeOptions, Location, NamespaceChange};
 use pyo3::prelude::*;
 use pyo3::types::PyTuple;
 
@@ -152,7 +151,7 @@ impl Client {
         let (source, version) = (snapshot.file().key(), snapshot.version());
         run_detached(py, || {
             let change =
-                NamespaceChange::CloneFile { source, version, target: StorePath::parse(path)? };
+                NamespaceChange::CloneFile { source, version, target: Location::parse(path)? };
             let options = ChangeOptions { creation_mode: Some(0o600), ..Default::default() };
             self.handle
                 .run_operation(async |client| client.change_namespace_if(change, options).await)

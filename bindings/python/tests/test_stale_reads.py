@@ -16,12 +16,15 @@ import piecelog
 TIMEOUT_SECONDS = 8
 NAMES = ["unchanged", "written", "tagged", "replaced", "removed", "fenced", "moved/grid"]
 OUTDATED_CALLS = {
+    "written version": lambda client, files: read_stale(files["written"]),
     "tag pattern": lambda client, files: read_stale(files["tagged"], "step-*"),
     "moved tag": lambda client, files: read_stale(files["tagged"], "current"),
     "removed tag": lambda client, files: read_stale(files["tagged"], "draft"),
     "replaced path": lambda client, files: client.open("/replaced", allow_stale=True),
     "removed path": lambda client, files: client.open("/removed", allow_stale=True),
     "moved directory": lambda client, files: client.open("/moved/grid", allow_stale=True),
+    "path after any change": lambda client, files: client.open("/unchanged", allow_stale=True),
+    "tag after any change": lambda client, files: read_stale(files["tagged"], "step-1"),
     "pickled version": lambda client, files: read_stale(copy_by_pickle(files["written"])),
     "pickled tag": lambda client, files: read_stale(copy_by_pickle(files["tagged"]), "step-*"),
     "pickled path": lambda client, _: copy_by_pickle(client).open("/replaced", allow_stale=True),
@@ -109,31 +112,32 @@ def outage(tmp_path_factory):
 
 
 def test_state_that_agrees_with_the_client_needs_no_majority(outage):
-    for client in (outage.client, copy_by_pickle(outage.client)):
-        assert read_stale(client.open("/unchanged", allow_stale=True)) == (2, b"two")
-    for file in (outage.files["tagged"], copy_by_pickle(outage.files["tagged"])):
-        assert read_stale(file, "step-1") == (1, b"one")
+    for file in (outage.files["unchanged"], copy_by_pickle(outage.files["unchanged"])):
+        assert read_stale(file) == (2, b"two")
+    with piecelog.connect(outage.cluster.config, TIMEOUT_SECONDS) as new_client:
+        for client in (new_client, copy_by_pickle(new_client)):
+            assert read_stale(client.open("/tagged", allow_stale=True), "step-1") == (1, b"one")
 
 
-def test_forked_child_refuses_an_outdated_answer(outage):
-    def read_inherited_file():
-        with pytest.raises(piecelog.UnavailableError):
-            read_stale(outage.files["written"])
+def test_forked_child_refuses_outdated_answers(outage):
+    def make_calls():
+        names = ["written version", "moved tag", "replaced path"]
+        with ThreadPoolExecutor(len(names)) as executor:
+            for name in names:
+                futures.append(executor.submit(OUTDATED_CALLS[name], outage.client, outage.files))
+        assert [type(future.exception()) for future in futures] == [piecelog.UnavailableError] * 3
 
-    run_forked(read_inherited_file)
+    futures = []
+    run_forked(make_calls)
 
 
 def test_concurrent_first_calls_of_a_forked_child_keep_its_memory(private_cluster):
-    def look_up_missing_path(index):
-        with pytest.raises(piecelog.NotFoundError):
-            client.open(f"/missing-{index}")
-
     def open_concurrently():
         def open_file(_):
             barrier.wait()
-            client.open("/grid", allow_stale=True)
+            assert read_stale(client.open("/grid", allow_stale=True)) == (1, b"data")
 
-        barrier = Barrier(8)
+        barrier = Barrier(256)
         with ThreadPoolExecutor(barrier.parties) as executor:
             list(executor.map(open_file, range(barrier.parties)))
 
@@ -141,11 +145,9 @@ def test_concurrent_first_calls_of_a_forked_child_keep_its_memory(private_cluste
     private_cluster.kill_node(0)
     with piecelog.connect(private_cluster.config) as writer:
         writer.create("/grid").write(0, b"data")
+        client = piecelog.connect(private_cluster.config)
+        client.open("/grid")
         writer.create_directory("/last")
-    client = piecelog.connect(private_cluster.config)
-    # The copy of these observations takes long enough for the child's threads to overlap.
-    with ThreadPoolExecutor(16) as executor:
-        list(executor.map(look_up_missing_path, range(20_000)))
     private_cluster.kill_node(1)
     for _ in range(5):
         run_forked(open_concurrently)
@@ -162,7 +164,7 @@ def test_outdated_answer_is_refused(outage, name):
 )
 def test_handle_opened_without_a_majority_after_a_fencing_restore_can_write(outage):
     """This test ends the outage, so it is the last."""
-    file = outage.client.open("/fenced", allow_stale=True)
+    file = piecelog.connect(outage.cluster.config).open("/fenced", allow_stale=True)
     outage.node.kill()
     outage.node.wait()
     outage.cluster.start()

@@ -29,12 +29,20 @@ pub struct DataUsage {
 #[derive(Clone, Debug, Serialize)]
 pub struct FileUsage {
     pub file_id: FileId,
-    /// `None` for a file that has been removed.
-    pub path: Option<String>,
+    #[serde(flatten)]
+    pub path: FilePath,
     #[serde(flatten)]
     pub usage: SpaceUsage,
     /// The tagged and pinned versions that hold the most data, largest first.
     pub held_versions: Vec<VersionHolders>,
+}
+
+/// The path of a file. The default is an unknown path.
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct FilePath {
+    pub path: Option<String>,
+    /// Whether the root group has confirmed that the file has no path.
+    pub is_removed: bool,
 }
 
 #[derive(Clone, Debug, Serialize)]
@@ -87,14 +95,17 @@ pub async fn collect_data_usage(client: &Client, status: &ClusterStatus) -> Data
     DataUsage { total, is_complete, files: files.collect() }
 }
 
-/// Returns the path of each of `files`, or `None` if it has none or no root replica answers.
-pub async fn find_paths(client: &Client, files: Vec<FileId>) -> Vec<Option<String>> {
+/// Returns the path of each of `files`. All are unknown unless the root group answers soon.
+pub async fn find_paths(client: &Client, files: Vec<FileId>) -> Vec<FilePath> {
     if files.is_empty() {
         return Vec::new();
     }
     let request = FindPaths { files };
     match client.router().call_group(GroupId::ROOT, &request, Instant::now() + PATH_TIMEOUT).await {
-        Ok(paths) => paths.into_iter().map(|path| Some(path?.to_string())).collect(),
-        Err(_) => vec![None; request.files.len()],
+        Ok(paths) => {
+            let paths = paths.into_iter().map(|path| path.map(|path| path.to_string()));
+            paths.map(|path| FilePath { is_removed: path.is_none(), path }).collect()
+        }
+        Err(_) => vec![FilePath::default(); request.files.len()],
     }
 }

@@ -18,7 +18,9 @@ mod versions;
 pub use cluster_status::{
     ClusterStatus, Health, RaftGroupStatus, SpaceStatus, StorageGroupStatus, collect_cluster_status,
 };
-pub use data_usage::{DataUsage, FileUsage, VersionHolders, collect_data_usage, find_paths};
+pub use data_usage::{
+    DataUsage, FilePath, FileUsage, VersionHolders, collect_data_usage, find_paths,
+};
 pub use fsck::{FileDamage, FsckReport, verify_path};
 pub use node_status::NodeStatus;
 pub use operations::{

@@ -1,14 +1,14 @@
 //! The status of a path, and of the entries of a directory.
 
+use std::collections::BTreeMap;
 use std::fmt;
 
-use futures::{StreamExt, TryStreamExt};
+use futures::{StreamExt, TryStreamExt, stream};
 use piecelog_client::{
-    Client, DirectoryEntry, EntryKind, ErrorKind, FileKey, FileStatus, Result, Version,
+    Client, ErrorKind, FileKey, FileStatus, Inode, InodeId, Location, Result, Version,
     VersionSelector,
 };
-use piecelog_proto::path::StorePath;
-use piecelog_proto::{FileId, GroupId};
+use piecelog_proto::{FileId, GroupId, format_error};
 use serde::Serialize;
 
 const MAX_CONCURRENT_REQUESTS: usize = 256;
@@ -114,39 +114,65 @@ pub async fn list_directory(
     path: &str,
     include_summaries: bool,
 ) -> Result<Vec<PathStatus>> {
-    let entries = match client.list(path).await {
+    let location = Location::parse(path)?;
+    let listing = match client.list_inodes(&location).await {
         Err(error) if error.kind == ErrorKind::NotADirectory => {
             return Ok(vec![get_path_status(client, path).await?]);
         }
         result => result?,
     };
-    let directory = StorePath::parse(path)?;
-    futures::stream::iter(entries)
-        .map(|entry| describe_entry(client, &directory, entry, include_summaries))
-        .buffered(MAX_CONCURRENT_REQUESTS)
-        .try_filter_map(futures::future::ok)
-        .try_collect()
-        .await
+    let build_path =
+        |name: &str| format!("{}/{name}", location.path.as_str().trim_end_matches('/'));
+    if !include_summaries {
+        let describe_entry = |(name, inode): (String, Inode)| {
+            let kind = if inode.is_directory() { PathKind::Directory } else { PathKind::File };
+            PathStatus::new(&build_path(&name), kind, None)
+        };
+        return Ok(listing.entries.into_iter().map(describe_entry).collect());
+    }
+    let mut statuses = Vec::new();
+    let directory = listing.directory.inode.id;
+    for (name, summary) in summarize_entries(client, directory, listing.entries).await? {
+        statuses.extend(ignore_absence(describe_path(&build_path(&name), summary))?);
+    }
+    Ok(statuses)
 }
 
-/// Returns `None` for a file that has been removed since it was listed.
-async fn describe_entry(
+/// Summarizes each entry at a version that its name has had in `directory`, wherever that moves.
+async fn summarize_entries(
     client: &Client,
-    directory: &StorePath,
-    entry: DirectoryEntry,
-    include_summary: bool,
-) -> Result<Option<PathStatus>> {
-    let path = format!("{}/{}", directory.as_str().trim_end_matches('/'), entry.name);
-    let status = match entry.kind {
-        EntryKind::Directory => Ok(PathStatus::new(&path, PathKind::Directory, None)),
-        EntryKind::File(_) if !include_summary => Ok(PathStatus::new(&path, PathKind::File, None)),
-        EntryKind::File(key) => {
-            let summarize = |key| summarize_version(client, key, VersionSelector::Latest);
-            describe_path(&path, client.retry_while_replaced(&path, key, summarize).await)
-        }
+    directory: InodeId,
+    entries: Vec<(String, Inode)>,
+) -> Result<Vec<(String, Result<FileSummary>)>> {
+    let summarize_file = |key| summarize_version(client, key, VersionSelector::Latest);
+    let summarize_entry = |(name, inode): (String, Inode)| async move {
+        let summary = match inode.get_file() {
+            Some(key) => match summarize_file(key).await {
+                Err(error) if error.kind != ErrorKind::NotFound => return Err(error),
+                summary => summary,
+            },
+            None => Err(format_error!(IsADirectory, "{name:?} is a directory")),
+        };
+        Ok((name, inode, summary))
     };
-    match status {
+    let summaries = stream::iter(entries).map(summarize_entry).buffered(MAX_CONCURRENT_REQUESTS);
+    let summaries: Vec<_> = summaries.try_collect().await?;
+    // A file whose inode has the same revision in a second listing has kept its name in between.
+    let listing = ignore_absence(client.list_inodes(&directory.into()).await)?;
+    let inodes = &BTreeMap::from_iter(listing.into_iter().flat_map(|listing| listing.entries));
+    let confirm_entry = |(name, inode, mut summary): (String, Inode, _)| async move {
+        if !inode.is_directory() && inodes.get(&name) != Some(&inode) {
+            let location = Location::from_name(directory, &name)?;
+            summary = client.run_on_location(&location, false, summarize_file).await;
+        }
+        Ok((name, summary))
+    };
+    stream::iter(summaries).map(confirm_entry).buffered(MAX_CONCURRENT_REQUESTS).try_collect().await
+}
+
+fn ignore_absence<T>(result: Result<T>) -> Result<Option<T>> {
+    match result {
         Err(error) if error.kind == ErrorKind::NotFound => Ok(None),
-        status => status.map(Some),
+        result => result.map(Some),
     }
 }

@@ -10,14 +10,14 @@ use piecelog_proto::{FileId, FileKey, GroupId, LeaseId, Result, Version, format_
 use serde::Serialize;
 use tokio::time::Instant;
 
-use crate::find_paths;
+use crate::{FilePath, find_paths};
 
 /// The pins that one lease has on one version, or all timed pins of that version.
 #[derive(Clone, Debug, Serialize)]
 pub struct PinStatus {
     pub file_id: FileId,
-    /// `None` for a file that has been removed.
-    pub path: Option<String>,
+    #[serde(flatten)]
+    pub path: FilePath,
     pub version: Version,
     pub pin_count: u64,
     /// `None` for timed pins, like `client`.

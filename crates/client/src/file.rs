@@ -3,13 +3,12 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use piecelog_proto::log::{FileStatus, RequestHeader, VersionSelector};
-use piecelog_proto::{Error, ErrorKind, FileKey, Request, Result, Version};
+use piecelog_proto::log::{FileStatus, RequestHeader};
+use piecelog_proto::{FileKey, Request, Result};
 use tokio::time::Instant;
 
 use crate::lease::{Lease, LeaseError, SequenceGuard};
 use crate::locks::RequiredLocks;
-use crate::observations::{LogicalTime, Observations, TagState};
 use crate::session::Session;
 
 /// An open file. It follows the file through renames, and holds no resources in the cluster.
@@ -39,46 +38,6 @@ impl File {
     /// Describes the latest version.
     pub async fn stat(&self) -> Result<FileStatus> {
         self.session.fetch_file_status(self.key, false).await
-    }
-
-    /// Returns what this handle's client has seen of the file.
-    pub fn get_observations(&self) -> Observations {
-        self.session.observations.lock().select_file(self.key.id)
-    }
-
-    /// Makes the stale reads of this handle's client respect what another has seen of the file.
-    pub fn merge_observations(&self, observations: &Observations) {
-        self.session.observations.lock().merge_file(self.key.id, observations);
-    }
-
-    /// Returns the `start_time` for the observations of a call that is about to be sent.
-    pub(crate) fn begin_tag_call(&self) -> LogicalTime {
-        self.session.observations.lock().tags.begin_call()
-    }
-
-    pub(crate) fn observe_tag(&self, name: &str, state: TagState, start_time: LogicalTime) {
-        self.session.observations.lock().tags.record_state(self.key.id, name, state, start_time);
-        self.refresh_version_bound();
-    }
-
-    /// Records the version that `selector` has selected, or its absence.
-    pub(crate) fn observe_selection(
-        &self,
-        selector: &VersionSelector,
-        result: Result<Version, &Error>,
-        start_time: LogicalTime,
-    ) {
-        let state = match result {
-            Ok(version) => {
-                self.session.observe_version(self.key, version);
-                TagState::Exactly(version)
-            }
-            Err(error) if error.kind == ErrorKind::VersionNotFound => TagState::Absent,
-            Err(_) => return,
-        };
-        if let VersionSelector::Tag(name) = selector {
-            self.observe_tag(name, state, start_time);
-        }
     }
 
     pub(crate) fn raise_fence_count(&self, fence_count: u64) {

@@ -14,6 +14,7 @@ mod hedge;
 mod holes;
 mod lease;
 mod locks;
+mod namespace;
 mod observations;
 mod observed_versions;
 mod options;
@@ -26,25 +27,27 @@ mod read;
 mod selector;
 mod session;
 mod upload_window;
-mod version_bounds;
 mod write;
 
 pub use bytes::{BufMut, Bytes};
-pub use client::{Client, DirectoryEntry};
+pub use client::Client;
 pub use config::{CONFIG_FILE_NAME, find_config_path, get_default_cluster_directory, load_config};
 pub use file::File;
 pub use holes::HoleFinder;
 pub use lease::classify_failed_change;
 pub use locks::{LockHolder, RangeRequest, RequiredLocks};
+pub use namespace::{DirectoryEntry, NamespaceWatch};
 pub use observations::Observations;
 pub use options::{ClientOptions, MAX_TIMEOUT, describe_current_process};
 pub use piecelog_proto::cluster::RetentionPolicy;
 pub use piecelog_proto::log::locks::{Lock, LockKind, LockMode};
 pub use piecelog_proto::log::{CommitResult, FileStatus, VersionSelector};
-pub use piecelog_proto::namespace::EntryKind;
+pub use piecelog_proto::namespace::{
+    EntryKey, EntryKind, Inode, InodeChange, Location, NamespaceEvent, WatchResult,
+};
 pub use piecelog_proto::publication::{ChangeKind, NewTag, ReachedVersion, Tag, VersionSummary};
 pub use piecelog_proto::{
-    ByteRange, Error, ErrorKind, FileId, FileKey, GroupId, Result, StridedRange, Version,
+    ByteRange, Error, ErrorKind, FileId, FileKey, GroupId, InodeId, Result, StridedRange, Version,
 };
 pub use piecelog_rpc::ClusterAccess;
 pub use piecelog_runtime::Environment;

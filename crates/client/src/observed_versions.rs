@@ -1,5 +1,7 @@
 //! The versions below which a client's stale reads must not go (P3), in bounded memory.
 
+use std::sync::Arc;
+
 use piecelog_proto::{FileId, Version};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
@@ -9,13 +11,15 @@ const MAX_FILE_COUNT: usize = 200_000;
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct ObservedVersions {
     /// The highest version of each file that was written or read, if it exceeds `evicted_version`.
-    by_file: FxHashMap<FileId, Version>,
+    /// A clone shares it, so that a forked child holds the lock of its parent only briefly.
+    by_file: Arc<FxHashMap<FileId, Version>>,
     /// The highest version of any evicted entry. A replica with a lower version of a file that has
     /// no entry answers only after a quorum check.
     evicted_version: Version,
 }
 
 impl ObservedVersions {
+    /// Returns versions that permit no stale answer which a majority has not confirmed.
     pub(crate) fn new_unknown() -> Self {
         Self { evicted_version: Version(u64::MAX), ..Self::default() }
     }
@@ -24,7 +28,7 @@ impl ObservedVersions {
         if version <= self.get_min_version(file) {
             return;
         }
-        self.by_file.insert(file, version);
+        Arc::make_mut(&mut self.by_file).insert(file, version);
         if self.by_file.len() > MAX_FILE_COUNT {
             self.evict_lower_half();
         }
@@ -38,7 +42,7 @@ impl ObservedVersions {
     fn evict_lower_half(&mut self) {
         let mut versions = Vec::from_iter(self.by_file.values().copied());
         let (_, &mut median, _) = versions.select_nth_unstable(self.by_file.len() / 2);
-        self.by_file.retain(|_, version| *version > median);
+        Arc::make_mut(&mut self.by_file).retain(|_, version| *version > median);
         self.evicted_version = median;
     }
 }

@@ -3,10 +3,11 @@
 //! The root group resolves the path, and a log group serves the operation. If the file is removed
 //! between both, `NotFound` says nothing about the path, which may have existed throughout.
 
+use std::fmt::Display;
 use std::time::Duration;
 
-use piecelog_proto::log::VersionSelector;
-use piecelog_proto::namespace::Entry;
+use piecelog_proto::log::{GetRenameRevision, VersionSelector};
+use piecelog_proto::namespace::{Location, ResolvedInode};
 use piecelog_proto::{Error, ErrorKind, FileKey, Result, format_error};
 use tokio::time::{Instant, timeout};
 
@@ -24,8 +25,9 @@ impl Client {
         allow_stale: bool,
         operation: impl Fn(FileKey) -> F,
     ) -> Result<T> {
-        let key = get_file_key(path, self.lookup_entry(path, allow_stale).await?)?;
-        self.retry_while_replaced(path, key, operation).await
+        let inode = self.lookup_entry(path, allow_stale).await?;
+        let location = Location::parse(path)?;
+        self.retry_while_replaced(&location, get_file_key(&location, inode)?, operation).await
     }
 
     /// Like [`Self::run_on_path`], for `PATH` or `PATH@SELECTOR`. A file whose own name matches
@@ -37,7 +39,7 @@ impl Client {
         operation: impl Fn(FileKey, VersionSelector) -> F,
     ) -> Result<T> {
         let operation = &operation;
-        run_with_selector(path, |path, selector| {
+        self.run_with_selector(path, allow_stale, |path, selector| {
             self.run_on_path(path, allow_stale, move |key| operation(key, selector.clone()))
         })
         .await
@@ -51,7 +53,7 @@ impl Client {
         operation: impl Fn(FileKey, VersionSelector) -> F,
     ) -> Result<T> {
         let operation = &operation;
-        run_with_selector(path, |path, selector| async move {
+        self.run_with_selector(path, false, |path, selector| async move {
             let reads_tags = matches!(selector, VersionSelector::Tag(_));
             self.run_on_confirmed_path(path, reads_tags, |key| operation(key, selector.clone()))
                 .await
@@ -62,13 +64,14 @@ impl Client {
     /// Like [`crate::File::pin_if_possible`] with `allow_stale`, for `PATH` or `PATH@SELECTOR`. It
     /// confirms the path afterwards, with a majority if one answers.
     pub async fn open_stale_snapshot(&self, path: &str) -> Result<Snapshot> {
-        run_with_selector(path, |path, selector| async move {
+        self.run_with_selector(path, true, |path, selector| async move {
             let reads_tags = matches!(selector, VersionSelector::Tag(_));
             let selector = &selector;
             let open = |key| async move {
                 self.attach_file(key, 0).pin_if_possible(selector.clone(), true).await
             };
-            self.run_until_confirmed(path, reads_tags, true, open).await
+            let location = self.locate_file(path, true).await?;
+            self.run_until_confirmed(&location, reads_tags, true, open).await
         })
         .await
     }
@@ -80,60 +83,23 @@ impl Client {
         reads_tags: bool,
         operation: impl Fn(FileKey) -> F,
     ) -> Result<T> {
-        self.run_until_confirmed(path, reads_tags, false, operation).await
+        self.run_on_location(&self.locate_file(path, false).await?, reads_tags, operation).await
     }
 
-    async fn run_until_confirmed<T, F: Future<Output = Result<T>>>(
+    /// Like [`Self::run_on_confirmed_path`], for any location.
+    pub async fn run_on_location<T, F: Future<Output = Result<T>>>(
         &self,
-        path: &str,
+        location: &Location,
         reads_tags: bool,
-        allow_stale: bool,
         operation: impl Fn(FileKey) -> F,
     ) -> Result<T> {
-        let deadline = self.session.compute_deadline();
-        let mut entry = self.lookup_entry(path, allow_stale).await?;
-        loop {
-            let key = get_file_key(path, entry)?;
-            let result = match operation(key).await {
-                Err(error) if error.kind != ErrorKind::NotFound => return Err(error),
-                result => result,
-            };
-            // The file had the version of its entry at the lookup, but a tag may be newer.
-            let seen_version = self.session.observations.lock().versions.get_min_version(key.id);
-            if result.is_ok() && !reads_tags && seen_version == entry.modified.version {
-                return result;
-            }
-            // Only a majority can confirm `NotFound`.
-            entry = if allow_stale && result.is_ok() {
-                Box::pin(self.lookup_newest_entry(path)).await?
-            } else {
-                self.lookup_entry(path, false).await?
-            };
-            if get_file_key(path, entry)? == key {
-                return result;
-            }
-            check_deadline(path, deadline)?;
-            if allow_stale {
-                // Only a stale lookup excludes the versions from before the new file had `path`.
-                entry = self.lookup_entry(path, true).await?;
-            }
-        }
+        self.run_until_confirmed(location, reads_tags, false, operation).await
     }
 
-    /// Asks a majority, or any replica after [`CONFIRMATION_TIMEOUT`].
-    async fn lookup_newest_entry(&self, path: &str) -> Result<Entry> {
-        match timeout(CONFIRMATION_TIMEOUT, self.lookup_entry(path, false)).await {
-            Err(_) | Ok(Err(Error { kind: ErrorKind::Unavailable, .. })) => {
-                self.lookup_entry(path, true).await
-            }
-            Ok(result) => result,
-        }
-    }
-
-    /// Like [`Self::run_on_path`], for a `path` that was already resolved to `key`.
-    pub async fn retry_while_replaced<T, F: Future<Output = Result<T>>>(
+    /// Like [`Self::run_on_path`], for a `location` that was already resolved to `key`.
+    pub(crate) async fn retry_while_replaced<T, F: Future<Output = Result<T>>>(
         &self,
-        path: &str,
+        location: &Location,
         mut key: FileKey,
         operation: impl Fn(FileKey) -> F,
     ) -> Result<T> {
@@ -143,11 +109,128 @@ impl Client {
                 Err(error) if error.kind == ErrorKind::NotFound => error,
                 result => return result,
             };
-            let current_key = get_file_key(path, self.lookup_entry(path, false).await?)?;
+            let current_key =
+                get_file_key(location, self.send_lookup(location, None).await?.inode)?;
             if std::mem::replace(&mut key, current_key) == current_key {
                 return Err(error);
             }
-            check_deadline(path, deadline)?;
+            check_deadline(location, deadline)?;
+        }
+    }
+
+    /// Parses `path`. One with a final slash names no file, so it gives the error of its lookup.
+    async fn locate_file(&self, path: &str, allow_stale: bool) -> Result<Location> {
+        let location = Location::parse(path)?;
+        if path.ends_with('/') {
+            get_file_key(&location, Box::pin(self.lookup_entry(path, allow_stale)).await?)?;
+        }
+        Ok(location)
+    }
+
+    async fn run_until_confirmed<T, F: Future<Output = Result<T>>>(
+        &self,
+        location: &Location,
+        reads_tags: bool,
+        allow_stale: bool,
+        operation: impl Fn(FileKey) -> F,
+    ) -> Result<T> {
+        let deadline = self.session.compute_deadline();
+        let mut resolved = self.resolve_location(location, allow_stale).await?;
+        loop {
+            let key = get_file_key(location, resolved.inode)?;
+            let result = match operation(key).await {
+                Err(error) if error.kind != ErrorKind::NotFound => return Err(error),
+                result => result,
+            };
+            // The file had the version of its inode at the lookup, but a tag may be newer.
+            let seen_version = self.session.get_minimum_state(key, false).version;
+            if result.is_ok() && !reads_tags && seen_version == resolved.inode.modified.version {
+                return result;
+            }
+            // Only a majority can confirm `NotFound`.
+            let current = if allow_stale && result.is_ok() {
+                Box::pin(self.look_up_after_stale_read(location, key, reads_tags)).await?
+            } else {
+                self.send_lookup(location, None).await?
+            };
+            // The revisions differ if the file has left the location and returned.
+            if (current.inode.id, current.rename_revision)
+                == (resolved.inode.id, resolved.rename_revision)
+            {
+                return result;
+            }
+            check_deadline(location, deadline)?;
+            // Only a stale lookup excludes the versions from before the new file had `location`.
+            resolved =
+                if allow_stale { self.resolve_location(location, true).await? } else { current };
+        }
+    }
+
+    /// Returns a state of `location` that includes each rename before what the client has seen of `file`.
+    async fn look_up_after_stale_read(
+        &self,
+        location: &Location,
+        file: FileKey,
+        reads_tags: bool,
+    ) -> Result<ResolvedInode> {
+        if let Some(result) = self.try_majority_lookup(location).await {
+            return result;
+        }
+        let consistency = self.session.get_consistency(file, reads_tags, true);
+        let request = GetRenameRevision { file, consistency };
+        let rename_revision = self.session.query_group(file.group, &request).await?;
+        self.send_stale_lookup(location, rename_revision.max(self.get_seen_revision())).await
+    }
+
+    /// Returns `None` if no majority answers within [`CONFIRMATION_TIMEOUT`].
+    async fn try_majority_lookup(&self, location: &Location) -> Option<Result<ResolvedInode>> {
+        let result = timeout(CONFIRMATION_TIMEOUT, self.send_lookup(location, None)).await.ok();
+        result.filter(|result| !matches!(result, Err(Error { kind: ErrorKind::Unavailable, .. })))
+    }
+
+    /// Returns whether no majority answers, and `path` is absent from a replica that has reached the
+    /// revision that this client has seen.
+    async fn is_absent_from_minority(&self, path: &str) -> Result<bool> {
+        let Ok(location) = Location::parse(path) else { return Ok(false) };
+        if self.try_majority_lookup(&location).await.is_some() {
+            return Ok(false);
+        }
+        match self.send_lookup(&location, Some(self.get_seen_revision())).await {
+            Err(error) if error.kind == ErrorKind::Unavailable => Err(error),
+            result => Ok(result.is_err()),
+        }
+    }
+
+    /// Runs `operation` on `path` or, if no file has that name, on the parts of `PATH@SELECTOR`.
+    async fn run_with_selector<'a, T, F: Future<Output = Result<T>>>(
+        &self,
+        path: &'a str,
+        allow_stale: bool,
+        operation: impl Fn(&'a str, VersionSelector) -> F,
+    ) -> Result<T> {
+        let parts = split_selector(path);
+        // A minority may choose between the two meanings of `path`, but may not report an error.
+        if let Some((file_path, selector)) = parts.filter(|_| allow_stale)
+            && let Ok(selector) = parse_selector(selector)
+            && Box::pin(self.is_absent_from_minority(path)).await?
+            && let result @ (Ok(_) | Err(Error { kind: ErrorKind::Unavailable, .. })) =
+                operation(file_path, selector).await
+        {
+            return result;
+        }
+        match (operation(path, VersionSelector::Latest).await, parts) {
+            (Err(error), Some((file_path, selector)))
+                if matches!(error.kind, ErrorKind::NotFound | ErrorKind::InvalidArgument) =>
+            {
+                let selector = parse_selector(selector)
+                    .map_err(|error| format_error!(InvalidArgument, "{path:?}: {error}"))?;
+                match operation(file_path, selector).await {
+                    // A directory has no versions, so the `@` is part of a missing name.
+                    Err(failure) if failure.kind == ErrorKind::IsADirectory => Err(error),
+                    result => result,
+                }
+            }
+            (result, _) => result,
         }
     }
 }
@@ -156,30 +239,12 @@ pub(crate) fn split_selector(path: &str) -> Option<(&str, &str)> {
     path.rsplit_once('@').filter(|(_, selector)| !selector.contains('/'))
 }
 
-pub(crate) fn check_deadline(path: &str, deadline: Instant) -> Result<()> {
+pub(crate) fn check_deadline(location: impl Display, deadline: Instant) -> Result<()> {
     if Instant::now() < deadline {
         return Ok(());
     }
-    Err(format_error!(Unavailable, "{path:?} was replaced during every attempt until the timeout"))
-}
-
-/// Runs `operation` on `path` or, if no file has that name, on the parts of `PATH@SELECTOR`.
-async fn run_with_selector<'a, T, F: Future<Output = Result<T>>>(
-    path: &'a str,
-    operation: impl Fn(&'a str, VersionSelector) -> F,
-) -> Result<T> {
-    match (operation(path, VersionSelector::Latest).await, split_selector(path)) {
-        (Err(error), Some((file_path, selector)))
-            if matches!(error.kind, ErrorKind::NotFound | ErrorKind::InvalidArgument) =>
-        {
-            let selector = parse_selector(selector)
-                .map_err(|error| format_error!(InvalidArgument, "{path:?}: {error}"))?;
-            match operation(file_path, selector).await {
-                // A directory has no versions, so the `@` is part of a missing name.
-                Err(failure) if failure.kind == ErrorKind::IsADirectory => Err(error),
-                result => result,
-            }
-        }
-        (result, _) => result,
-    }
+    Err(format_error!(
+        Unavailable,
+        "{location} was replaced during every attempt until the timeout"
+    ))
 }

@@ -64,7 +64,7 @@ impl Client {
             if let Some(version) = file.change_at_path(file_path, selector, &action).await? {
                 return Ok(version);
             }
-            check_deadline(path, deadline)?;
+            check_deadline(format_args!("{path:?}"), deadline)?;
         }
     }
 }
@@ -87,19 +87,7 @@ impl File {
                 action: action.clone(),
             },
         };
-        let start_time = self.begin_tag_call();
-        let result = self.send_request(build_request).await.inspect_err(|error| {
-            self.observe_selection(&selector, Err(error), start_time);
-            if let VersionAction::AddTag(tag) = action {
-                self.observe_refused_tag(tag, error, start_time);
-            }
-        });
-        let (Some(version), _) = result? else { return Ok(None) };
-        self.session.observe_version(self.key, version);
-        if let VersionAction::AddTag(tag) = action {
-            self.observe_selection(&selector, Ok(version), start_time);
-            self.observe_new_tag(tag, version, start_time);
-        }
-        Ok(Some(version))
+        let (version, _) = self.send_request(build_request).await?;
+        Ok(version.inspect(|&version| self.session.observe_version(self.key, version)))
     }
 }

@@ -21,13 +21,12 @@ use std::time::Duration;
 use bytes::Bytes;
 use piecelog_proto::limits::MAX_FILE_BYTES;
 use piecelog_proto::log::{
-    Consistency, GetFileStatus, PinnedVersion, ResolveRead, SelectStaleVersions, VersionSelector,
+    Consistency, GetFileStatus, PinnedVersion, ResolveRead, VersionSelector,
 };
 use piecelog_proto::{ByteRange, Error, ErrorKind, Result, Version, format_error};
 use tokio::time::Instant;
 
 use crate::File;
-use crate::observations::{ObservedTags, TagState};
 use fetch::fetch_fragments;
 use inline_data::{INLINE_PIECE, extract_inline_data};
 use layout::FragmentLayout;
@@ -172,36 +171,19 @@ impl File {
         allow_stale: bool,
         deadline: Instant,
     ) -> Result<Resolution> {
+        let reads_tags = matches!(selector, VersionSelector::Tag(_));
         let mut request = ResolveRead {
             file: self.key,
             selector,
-            consistency: self.session.get_consistency(self.key, allow_stale),
+            consistency: self.session.get_consistency(self.key, reads_tags, allow_stale),
             ranges: clip_ranges(ranges, 0, MAX_FILE_BYTES),
             is_background: !self.session.router.pool().is_client(),
         };
         let (mut extents, mut inline_data) = (Vec::new(), Vec::new());
-        let (mut needs_tag_check, mut later_tags) = (allow_stale, None);
         loop {
-            let start_time = self.begin_tag_call();
-            let call = self.session.router.call_group(self.key.group, &request, deadline);
-            let result = call.await.map_err(Error::from);
-            let version = result.as_ref().map(|plan| plan.version);
-            if let (Ok(version), VersionSelector::Tag(name)) = (version, &request.selector)
-                && std::mem::take(&mut needs_tag_check)
-                && Box::pin(self.may_be_outdated(name, version, later_tags.as_ref(), deadline))
-                    .await
-            {
-                request.consistency = Consistency::Linearizable;
-                if later_tags.is_none()
-                    && let Some((consistency, tags)) = self.get_newer_tag_consistency()
-                {
-                    (request.consistency, later_tags) = (consistency, Some(tags));
-                    needs_tag_check = true;
-                }
-                continue;
-            }
-            self.observe_selection(&request.selector, version, start_time);
-            let mut plan = result?;
+            let mut plan =
+                self.session.router.call_group(self.key.group, &request, deadline).await?;
+            self.session.observe_version(self.key, plan.version);
             extract_inline_data(&mut plan, &mut inline_data);
             resolve_extents(&plan, &request.ranges, &mut extents);
             let (version, size) = (plan.version, plan.size);
@@ -217,42 +199,6 @@ impl File {
                 });
             }
         }
-    }
-
-    /// Returns whether a replica may have selected `version` by older tags than the client has seen.
-    /// If `later_tags` is set, the replica is known to be newer than all other observations.
-    async fn may_be_outdated(
-        &self,
-        name: &str,
-        version: Version,
-        later_tags: Option<&ObservedTags>,
-        deadline: Instant,
-    ) -> bool {
-        let (router, observations, file) =
-            (&self.session.router, &self.session.observations, self.key);
-        let check_answer = |tags: &ObservedTags| {
-            (tags.permits_answer(file.id, name, version))
-                .then(|| tags.list_differing_selectors(file.id, name, version))
-        };
-        let Some(differing) = check_answer(later_tags.unwrap_or(&observations.lock().tags)) else {
-            return true;
-        };
-        if !(differing.is_empty() || router.get_map().has_format_version(3)) {
-            return true;
-        }
-        for chunk in differing.chunks(SelectStaleVersions::MAX_SELECTOR_COUNT - 1) {
-            let others = chunk.iter().map(|(selector, state)| (selector.as_str(), *state));
-            let (selectors, expected): (_, Vec<_>) = (others
-                .chain([(name, TagState::Exactly(version))]))
-            .map(|(selector, state)| (VersionSelector::Tag(selector.into()), state))
-            .unzip();
-            let request = SelectStaleVersions { file, selectors };
-            let result = router.call_group(file.group, &request, deadline).await;
-            if !result.is_ok_and(|versions| versions.into_iter().map(TagState::from).eq(expected)) {
-                return true;
-            }
-        }
-        false
     }
 
     /// Fetches the data of `resolution`. After a failure it resolves the version again, because

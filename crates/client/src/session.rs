@@ -3,19 +3,18 @@
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use piecelog_proto::log::{Consistency, FileStatus, GetFileStatus};
+use piecelog_proto::log::{FileStatus, GetFileStatus};
 use piecelog_proto::publication::MAX_POLL_TIMEOUT;
-use piecelog_proto::{FileId, FileKey, GroupId, NodeId, Request, Result, Version};
+use piecelog_proto::{FileKey, GroupId, NodeId, Request, Result};
 use piecelog_rpc::{ClusterRouter, compute_backoff};
 use piecelog_runtime::{Environment, Task};
-use rustc_hash::FxHashSet;
 use tokio::time::Instant;
 
 use crate::ClientOptions;
 use crate::config::watch_config;
 use crate::hedge::HedgePolicy;
 use crate::lease::LeaseTable;
-use crate::observations::Observations;
+use crate::observed_versions::ObservedVersions;
 use crate::peers::{Health, PeerTable};
 use crate::placement::Placement;
 use crate::upload_window::UploadWindow;
@@ -30,9 +29,7 @@ pub(crate) struct Session {
     pub(crate) peers: Mutex<PeerTable>,
     pub(crate) hedge_policy: Mutex<HedgePolicy>,
     pub(crate) upload_window: UploadWindow,
-    pub(crate) observations: Mutex<Observations>,
-    /// The files for which a task fetches a version bound. It is locked after `observations`.
-    pub(crate) bound_queries: Mutex<FxHashSet<FileId>>,
+    pub(crate) observed_versions: Mutex<ObservedVersions>,
     _config_watcher: Option<Task>,
 }
 
@@ -47,8 +44,7 @@ impl Session {
             placement: Mutex::new(Placement::new(environment.create_rng())),
             peers: Mutex::default(),
             upload_window: UploadWindow::new(),
-            observations: Mutex::default(),
-            bound_queries: Mutex::default(),
+            observed_versions: Mutex::default(),
             environment,
             router,
             options,
@@ -78,22 +74,11 @@ impl Session {
         file: FileKey,
         allow_stale: bool,
     ) -> Result<FileStatus> {
-        let request = GetFileStatus { file, consistency: self.get_consistency(file, allow_stale) };
+        let request =
+            GetFileStatus { file, consistency: self.get_consistency(file, false, allow_stale) };
         let status = self.query_group(file.group, &request).await?;
         self.observe_version(file, status.version);
         Ok(status)
-    }
-
-    pub(crate) fn observe_version(&self, file: FileKey, version: Version) {
-        self.observations.lock().versions.record_version(file.id, version);
-    }
-
-    pub(crate) fn get_consistency(&self, file: FileKey, allow_stale: bool) -> Consistency {
-        if !allow_stale {
-            return Consistency::Linearizable;
-        }
-        let min_version = self.observations.lock().versions.get_min_version(file.id);
-        Consistency::Stale { min_version }
     }
 
     /// Records that a hedge has completed before `slow_nodes` answered the original request.

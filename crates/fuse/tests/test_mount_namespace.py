@@ -131,13 +131,25 @@ def test_descriptor_does_not_use_another_directory_that_takes_its_path(path, cli
     descriptor = os.open(path.parent / "run/inner", os.O_RDONLY)
     client.rename(f"{directory}/run", f"{directory}/previous")
     client.create(f"{directory}/run/inner/data").write(0, b"second")
-    for call in (os.stat, os.unlink):
-        with pytest.raises(OSError) as error:
-            call("data", dir_fd=descriptor)
-        assert error.value.errno == errno.ESTALE
-    assert (path.parent / "run/inner/data").read_text() == "second"
-    assert (path.parent / "previous/inner/data").read_text() == "first"
     assert os.stat("data", dir_fd=descriptor).st_size == len("first")
+    os.unlink("data", dir_fd=descriptor)
+    assert (path.parent / "run/inner/data").read_text() == "second"
+    assert os.listdir(path.parent / "previous/inner") == []
+    os.close(descriptor)
+
+
+def test_descriptor_does_not_use_the_former_parent_of_its_directory(path, client, directory):
+    for name in ("old", "new"):
+        client.create(f"{directory}/{name}/data").write(0, name.encode())
+    client.create_directory(f"{directory}/old/inner")
+    descriptor = os.open(path.parent / "old/inner", os.O_RDONLY)
+    client.rename(f"{directory}/old/inner", f"{directory}/new/inner")
+    with pytest.raises(OSError) as error:
+        os.unlink("../data", dir_fd=descriptor)
+    assert error.value.errno == errno.ESTALE
+    assert (path.parent / "new/inner").is_dir()
+    os.unlink("../data", dir_fd=descriptor)
+    assert [(path.parent / name / "data").exists() for name in ("old", "new")] == [True, False]
     os.close(descriptor)
 
 
@@ -164,19 +176,17 @@ def test_running_call_does_not_use_a_directory_that_takes_its_path(
             client.create_directory(f"{base}/{name}/{index}/empty")
         client.create(f"{base}/next/{index}/marker")
 
-    def repeat_until_stale(descriptors):
-        deadline = time.monotonic() + 60
-        with pytest.raises(OSError) as error:
-            while time.monotonic() < deadline:
-                operation(*descriptors)
-        return error.value.errno
+    def repeat_beyond_replacement(descriptors):
+        while not replaced.is_set():
+            operation(*descriptors)
+        operation(*descriptors)
 
     def open_descriptor(path):
         descriptor = os.open(path, os.O_RDONLY)
         stack.callback(os.close, descriptor)
         return descriptor
 
-    mount, indexes = start_mount(), range(RACE_THREAD_COUNT)
+    mount, indexes, replaced = start_mount(), range(RACE_THREAD_COUNT), threading.Event()
     for round_index in range(RACE_ROUND_COUNT):
         base = f"{directory}/{round_index}"
         root = mount.path / base[1:]
@@ -187,12 +197,16 @@ def test_running_call_does_not_use_a_directory_that_takes_its_path(
                 [open_descriptor(root / f"run/{index}" / name) for name in (".", "data")]
                 for index in indexes
             ]
-            error_numbers = executor.map(repeat_until_stale, descriptors)
-            with pause_mount(mount):
-                client.rename(f"{base}/run", f"{base}/previous")
-                client.rename(f"{base}/next", f"{base}/run")
+            replaced.clear()
+            results = executor.map(repeat_beyond_replacement, descriptors)
+            try:
+                with pause_mount(mount):
+                    client.rename(f"{base}/run", f"{base}/previous")
+                    client.rename(f"{base}/next", f"{base}/run")
+            finally:
+                replaced.set()
+            list(results)
         assert describe_tree(root / "run") == expected
-        assert set(error_numbers) == {errno.ESTALE}
 
 
 def test_running_call_by_absolute_path_applies_once_if_its_directory_is_replaced(
@@ -389,15 +403,12 @@ def test_change_of_a_setuid_file_keeps_the_mode_that_another_machine_set(paths):
     assert paths[1].stat().st_mode & 0o7777 == 0o600
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
 def test_fstat_shows_a_mode_that_another_machine_set_after_a_rename(paths):
     with paths[0].open("r+b") as stream:
         paths[1].rename(paths[1].with_name("moved")).chmod(0o600)
-        time.sleep(0.5)
         assert stat.S_IMODE(os.fstat(stream.fileno()).st_mode) == 0o600
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
 def test_directory_that_another_machine_removed_has_no_entries(path, client, directory):
     client.create_directory(f"{directory}/run")
     with ExitStack() as stack:
@@ -407,3 +418,34 @@ def test_directory_that_another_machine_removed_has_no_entries(path, client, dir
         with pytest.raises(OSError) as error:
             os.unlink("log", dir_fd=descriptor)
     assert error.value.errno == errno.ENOENT
+
+
+def test_directory_that_another_machine_removed_has_no_links(path, client, directory):
+    client.create_directory(f"{directory}/run")
+    descriptor = os.open(path.with_name("run"), os.O_RDONLY)
+    client.remove(f"{directory}/run")
+    client.create(f"{directory}/run/log")
+    assert (os.fstat(descriptor).st_nlink, os.listdir(descriptor)) == (0, [])
+    with pytest.raises(FileNotFoundError):
+        os.mkdir("new", dir_fd=descriptor)
+    os.close(descriptor)
+
+
+def test_two_machines_remove_one_tree(paths, client, directory):
+    for _ in range(5):
+        for index in range(40):
+            client.create(f"{directory}/run/{index % 8}/{index % 3}/{index}")
+        removals = [subprocess.Popen(["rm", "-rf", path.with_name("run")]) for path in paths]
+        assert [removal.wait(timeout=120) for removal in removals] == [0, 0]
+        assert not paths[0].with_name("run").exists()
+
+
+def test_descriptor_changes_a_file_that_another_machine_moved_or_removed(paths):
+    with paths[0].open("r+b") as first, paths[1].open("r+b") as second:
+        moved = paths[1].rename(paths[1].with_name("moved"))
+        os.fchmod(first.fileno(), 0o600)
+        assert stat.S_IMODE(moved.stat().st_mode) == 0o600
+        moved.unlink()
+        os.fchmod(first.fileno(), 0o640)
+        status = os.fstat(second.fileno())
+    assert (stat.S_IMODE(status.st_mode), status.st_nlink) == (0o640, 0)

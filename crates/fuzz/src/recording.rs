@@ -6,9 +6,11 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::Result;
+use futures::TryStreamExt;
 use piecelog_client::{Bytes, Client, ClientOptions, NewTag, VersionSelector};
-use piecelog_proto::namespace::{ChangeOptions, ExpectedEntry, NamespaceChange, Precondition};
-use piecelog_proto::path::StorePath;
+use piecelog_proto::namespace::{
+    ChangeOptions, ExpectedEntry, Location, NamespaceChange, Precondition,
+};
 use piecelog_runtime::{FileSystem, OpenMode};
 use piecelog_server::NodeConfig;
 use piecelog_sim_platform::Disk;
@@ -69,14 +71,15 @@ async fn run_workload(client: &Client, directory: &str) -> Result<()> {
     file.restore(first, true).await?;
     client.rename(&clone_path, &renamed_path, false).await?;
     client.list(directory).await?;
-    let directory_id = client.lookup_inode(directory).await?.id;
-    client.lookup_child(directory_id, "a").await?;
-    let expected = ExpectedEntry::Directory(directory_id);
-    let precondition = Precondition { path: StorePath::parse(directory)?, expected };
-    client.list_if(directory, precondition.clone()).await?;
+    let directory_id = client.lookup_entry(directory, true).await?.id;
+    client.resolve_location(&Location::from_name(directory_id, "a")?, false).await?;
+    let revision = client.get_namespace_revision().await?;
+    client.watch_namespace(revision - 1).try_next().await?;
+    let expected = ExpectedEntry::Inode(directory_id);
+    let preconditions = vec![Precondition { location: Location::parse(directory)?, expected }];
     let change =
-        NamespaceChange::CreateFile { path: StorePath::parse(&clone_path)?, exist_ok: true };
-    let options = ChangeOptions { preconditions: vec![precondition], creation_mode: Some(0o600) };
+        NamespaceChange::CreateFile { location: Location::parse(&clone_path)?, exist_ok: true };
+    let options = ChangeOptions { preconditions, creation_mode: Some(0o600), creation_owner: None };
     client.change_namespace_if(change, options).await?;
     Ok(client.remove(&renamed_path).await?)
 }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use piecelog_admin::{ClusterStatus, collect_cluster_status, find_paths};
+use piecelog_admin::{ClusterStatus, FilePath, collect_cluster_status, find_paths};
 use piecelog_client::{Client, FileId, Version};
 use piecelog_proto::log::LogGroupStatus;
 use piecelog_proto::statistics::{DURATION_BUCKET_COUNT, get_bucket_bound};
@@ -29,7 +29,8 @@ type BucketCounts = [u64; DURATION_BUCKET_COUNT];
 #[derive(Clone, Serialize)]
 pub(crate) struct HotFile {
     file_id: FileId,
-    path: Option<String>,
+    #[serde(flatten)]
+    path: FilePath,
     version: Version,
     writes_per_second: f64,
     write_bytes_per_second: f64,
@@ -147,7 +148,7 @@ impl Interval<'_> {
                 let start = start_log.busy_files.iter().find(|start| start.file == end.file)?;
                 (end.version > start.version).then(|| HotFile {
                     file_id: end.file,
-                    path: None,
+                    path: FilePath::default(),
                     version: end.version,
                     writes_per_second: self.compute_rate(start.version.0, end.version.0),
                     write_bytes_per_second: self

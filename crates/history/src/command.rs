@@ -104,6 +104,10 @@ pub enum Command {
         max_index_bytes: u64,
     },
     CloseTags(UntaggedFile),
+    /// See [`piecelog_proto::log::RecordRename`].
+    RecordRename {
+        revision: u64,
+    },
     /// Gives [`Output::Committed`] if the request is complete, and else [`Output::Pending`].
     CommitStep(CommitStep),
     /// Advances the pending copies of `file` by `HistoryOptions::max_command_units`.
@@ -150,6 +154,7 @@ impl Command {
                 | Self::SetIndexLimit { .. }
                 | Self::SetLeaseTimeout(_)
                 | Self::DeleteFiles { .. }
+                | Self::RecordRename { .. }
                 | Self::OpenLease { .. }
                 | Self::SettleLease { .. }
                 | Self::EndLeases { .. }

@@ -7,7 +7,6 @@ use piecelog_proto::{Result, format_error};
 use serde::{Deserialize, Serialize};
 use triomphe::Arc;
 
-use crate::HistoryOptions;
 use crate::change_log::ChangeLog;
 use crate::deaths::DeathQueues;
 use crate::file::File;
@@ -15,6 +14,7 @@ use crate::leases::LeaseTable;
 use crate::owner_map::OwnerMap;
 use crate::packs::{PackTable, STORED_PACK_BYTES};
 use crate::pieces::PieceTable;
+use crate::{HistoryOptions, Revisions};
 
 /// The cost of handling a timer, in budget units.
 const TIMER_UNITS: usize = 32;
@@ -76,6 +76,7 @@ pub(crate) struct Context {
     pub feature_level: u32,
     pub clock: Clock,
     pub totals: Totals,
+    pub revisions: Revisions,
     /// The entries that are visible runs of images. Restoring the blocks counts them again.
     pub image_run_count: u64,
     /// The memory that packing saves in this replica. It must not affect replicated state.
@@ -105,6 +106,7 @@ impl Context {
             feature_level: 0,
             clock: Clock::default(),
             totals: Totals::default(),
+            revisions: Revisions::default(),
             image_run_count: 0,
             packing_saved_bytes: 0,
             reserved_index_bytes: 0,

@@ -33,4 +33,5 @@ pub use file::CommitStep;
 pub use options::HistoryOptions;
 pub use state::{
     DIGEST_VERSION, FileStatistics, ImageInputs, ImageKey, ImageVersion, LogState, PinScanner,
+    Revisions,
 };

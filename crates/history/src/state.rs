@@ -13,6 +13,7 @@ mod queries;
 mod reclamation;
 mod recovery;
 mod requests;
+mod revisions;
 mod snapshot;
 mod space;
 mod statistics;
@@ -33,6 +34,8 @@ pub use self::digest::DIGEST_VERSION;
 pub use self::image_inputs::{ImageInputs, ImageKey, ImageVersion};
 use self::maintenance::Timer;
 pub use self::pins::PinScanner;
+pub use self::revisions::Revisions;
+use self::revisions::track_tag_changes;
 use self::statistics::BusyFiles;
 pub use self::statistics::FileStatistics;
 use crate::context::{Budget, Clock, Context};
@@ -115,6 +118,7 @@ impl LogState {
             }
             Command::RecoverFromMinority => self.begin_epoch(|_| recovery::LEGACY_SKIP_COUNT),
             Command::BeginEpoch(skip) => self.begin_epoch(|next| skip.count_skipped(next)),
+            Command::RecordRename { revision } => self.record_rename(revision),
             Command::CloseTags(request) => self.close_tags(request)?,
             Command::SetLeaseTimeout(timeout) => self.context.leases.timeout = Some(timeout),
             Command::OpenLease { client, secret } => return Ok(self.open_lease(&client, secret)),
@@ -218,7 +222,7 @@ impl LogState {
             self.timers.insert((now_ms, Timer::MaintainFile(id)));
         }
         if file.index.get_clone_source().is_none() {
-            return Some(update(file, &mut self.context));
+            return Some(track_tag_changes(file, &mut self.context, update));
         }
         Some(self.update_with_sources(id, update))
     }

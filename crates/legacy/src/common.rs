@@ -12,10 +12,10 @@ pub type Sequence = u64;
 pub type StorageGroupId = u32;
 pub type Version = u64;
 
-#[derive(Serialize, Deserialize, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Serialize, Deserialize, PartialEq, Eq, PartialOrd, Ord)]
 pub struct FileKey {
-    group: GroupId,
-    id: FileId,
+    pub group: GroupId,
+    pub id: FileId,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -1,12 +1,16 @@
 //! The commands and the state of the namespace.
 
+pub mod conversion;
+
 use std::collections::BTreeMap;
 
+use piecelog_proto::path::StorePath;
 use serde::{Deserialize, Serialize};
 
 use crate::common::*;
 
-#[derive(Serialize, Deserialize)]
+#[derive(Deserialize)]
+#[expect(dead_code, reason = "the conversion drops some fields")]
 pub enum NamespaceCommand {
     Change { request: ChangeNamespace, unix_ms: u64 },
     FinishCreation { file: FileKey, result: Result<(), Error>, unix_ms: u64 },
@@ -16,8 +20,8 @@ pub enum NamespaceCommand {
     ChangeIf { request: ChangeNamespace, options: ChangeOptions, unix_ms: u64 },
     BeginClosing { files: Vec<UntaggedFile> },
     FinishClosing { attempt: UntaggedFile, is_closed: bool, unix_ms: u64 },
-    RecordCommit { path: String, file: FileKey, modified: ModificationTime },
-    AddBarrier { path: String },
+    RecordCommit { path: StorePath, file: FileKey, modified: ModificationTime },
+    AddBarrier { path: StorePath },
     RecordBarrierIndex { group: GroupId, barrier: u64, applied_index: u64 },
     LowerVersion { key: EntryKey, file: FileKey, lost_version: Version, modified: ModificationTime },
 }
@@ -28,12 +32,13 @@ pub struct Namespace {
     results: RecentResults,
     holds: Holds,
     intents: BTreeMap<FileKey, Intent>,
-    pending_paths: BTreeMap<String, FileKey>,
+    #[serde(rename = "pending_locations", serialize_with = "conversion::serialize_locations")]
+    pending_paths: BTreeMap<StorePath, FileKey>,
     allocated_file_counts: BTreeMap<GroupId, u64>,
     last_chosen_group: GroupId,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Deserialize)]
 pub enum Intent {
     Create(Creation),
     Delete { last_id: FileId },
@@ -42,47 +47,47 @@ pub enum Intent {
     CreateOwned(Creation, ChangeOptions, Owner),
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Deserialize)]
 pub struct Creation {
     request_id: u128,
-    path: String,
+    path: StorePath,
     exist_ok: bool,
     clone_source: Option<(FileKey, Version)>,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Deserialize)]
 pub struct ChangeNamespace {
     request_id: u128,
     known_revision: u64,
     change: NamespaceChange,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Deserialize)]
 pub enum NamespaceChange {
-    CreateFile { path: String, exist_ok: bool },
-    CreateDirectory { path: String, exist_ok: bool },
-    Rename { source: String, target: String, replace: bool },
-    Remove { path: String },
-    CloneFile { source: FileKey, version: Version, target: String },
-    SetAttributes { path: String, mode: Option<u16>, modified: Option<ModificationTime> },
-    CreateOwned { path: String, is_directory: bool, owner: Owner },
-    SetOwner { path: String, owner: Owner },
-    LinkBackup { path: String, entry: Entry, owner: Option<Owner> },
+    CreateFile { path: StorePath, exist_ok: bool },
+    CreateDirectory { path: StorePath, exist_ok: bool },
+    Rename { source: StorePath, target: StorePath, replace: bool },
+    Remove { path: StorePath },
+    CloneFile { source: FileKey, version: Version, target: StorePath },
+    SetAttributes { path: StorePath, mode: Option<u16>, modified: Option<ModificationTime> },
+    CreateOwned { path: StorePath, is_directory: bool, owner: Owner },
+    SetOwner { path: StorePath, owner: Owner },
+    LinkBackup { path: StorePath, entry: Entry, owner: Option<Owner> },
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Deserialize)]
 pub struct ChangeOptions {
     preconditions: Vec<Precondition>,
     creation_mode: Option<u16>,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Deserialize)]
 pub struct Precondition {
-    path: String,
+    path: StorePath,
     expected: ExpectedEntry,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Deserialize)]
 pub enum ExpectedEntry {
     Directory(u64),
     File(FileKey),
@@ -97,7 +102,7 @@ pub struct HoldFiles {
     files: Vec<FileKey>,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Deserialize)]
 pub struct Inode {
     id: u64,
     entry: Entry,
@@ -109,26 +114,26 @@ pub struct InodeDetails {
     changed_unix_ms: Option<u64>,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Copy, Deserialize)]
 pub struct Entry {
     kind: EntryKind,
     mode: u16,
     modified: ModificationTime,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Copy, Deserialize)]
 pub enum EntryKind {
     File(FileKey),
     Directory,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct ModificationTime {
     unix_ns: i64,
     version: Version,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Owner {
     user_id: u32,
     group_id: u32,
@@ -139,13 +144,15 @@ pub struct DirectoryTree {
     last_inode_id: u64,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Deserialize)]
 pub struct EntryKey(u64, String);
 
 #[derive(Serialize, Deserialize)]
 pub struct RecentResults {
+    #[serde(serialize_with = "conversion::serialize_results")]
     by_request_id: BTreeMap<u128, Result<Entry, Error>>,
     request_ids: Vec<u128>,
+    #[serde(rename = "total_count")]
     revision: u64,
     max_count: usize,
 }
@@ -162,13 +169,15 @@ pub struct HeldFiles {
     files: Vec<FileKey>,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Deserialize)]
+#[expect(dead_code, reason = "the conversion drops some fields")]
 pub struct BarrierIndexes {
     last_barrier: u64,
     by_group: BTreeMap<GroupId, Vec<(u64, u64)>>,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Deserialize)]
+#[expect(dead_code, reason = "the conversion drops some fields")]
 pub struct UndecidedFile {
     request_id: u128,
     key: EntryKey,

@@ -27,17 +27,32 @@ pub enum RootCommand {
 #[derive(Serialize, Deserialize)]
 pub enum SnapshotChunk {
     State(Box<RootMachine>),
+    #[serde(rename(serialize = "Namespace"), serialize_with = "conversion::serialize_inodes")]
     Inodes(Vec<(EntryKey, Inode)>),
     UrlFilterWords(Vec<(u32, u64)>),
     UrlVersions(Vec<(u128, VersionKey)>),
     FeatureLevel(u32),
+    #[serde(
+        rename(serialize = "Namespace"),
+        serialize_with = "conversion::serialize_undecided_files"
+    )]
     UndecidedFiles(Vec<(FileKey, UndecidedFile)>),
+    #[serde(rename(serialize = "Namespace"), serialize_with = "conversion::serialize_backups")]
     Backups(Vec<(FileKey, EntryKey)>),
+    #[serde(rename(serialize = "Namespace"), serialize_with = "conversion::serialize_details")]
     InodeDetails(Vec<(u64, InodeDetails)>),
     TokenKeyDigest(u64),
     LeaseTimeout(Duration),
     RetiredTokens(Vec<(u64, TokenRegistry)>),
+    #[serde(
+        rename(serialize = "Namespace"),
+        serialize_with = "conversion::serialize_obsolete_chunk"
+    )]
     Barriers(Vec<(u64, u64)>),
+    #[serde(
+        rename(serialize = "Namespace"),
+        serialize_with = "conversion::serialize_obsolete_chunk"
+    )]
     BarrierIndexes(BarrierIndexes),
 }
 

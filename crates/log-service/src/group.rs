@@ -1,7 +1,7 @@
 //! This node's replica of one log group, with the unreplicated state that serves it.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use parking_lot::Mutex;
 use piecelog_compactor::{Scheduler, SchedulerOptions};
@@ -42,6 +42,8 @@ pub(super) struct LogGroup {
     pub space_scan: tokio::sync::Mutex<()>,
     /// Caches the success of [`Self::require_migration`], so that requests take no state lock for it.
     is_migrated: AtomicBool,
+    /// Every response carries this revision of the tags.
+    pub tag_revision: Arc<AtomicU64>,
 }
 
 impl LogGroup {
@@ -51,7 +53,9 @@ impl LogGroup {
         scheduler: SchedulerOptions,
         query_threads: Arc<QueryThreads>,
     ) -> Self {
+        let tag_revision = replica.read_state().share_tag_revision();
         Self {
+            tag_revision,
             context,
             replica,
             leader_state: Mutex::default(),

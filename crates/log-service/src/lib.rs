@@ -21,6 +21,7 @@ mod pins;
 mod queries;
 mod query_threads;
 mod service_clock;
+mod stale_reads;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -62,6 +63,7 @@ impl LogService {
         });
         let mut routes = GroupRoutes { service: self, router };
         routes.add_commands();
+        routes.add_handler(stale_reads::record_rename, |request| request.group);
         routes.add_queries();
         routes.add_long_polls();
         routes.add_pin_requests();
@@ -105,18 +107,21 @@ impl GroupRoutes<'_> {
         handler: impl Fn(Arc<LogGroup>, R, Responder<R>) + Send + Sync + 'static,
         get_group_id: fn(&R) -> GroupId,
     ) {
-        self.router.add_handler(self.service, move |service, request, _, responder| match service
-            .get_group(get_group_id(&request))
-        {
-            Some(group) => match group
-                .replica
-                .require_undiverged_state()
-                .and_then(|()| group.require_migration())
-            {
-                Ok(()) => handler(group, request, responder),
-                Err(error) => responder.respond(Err(error)),
-            },
-            None => responder.respond(Err(RpcError::StaleMap)),
+        self.router.add_handler(self.service, move |service, request, _, mut responder| {
+            match service.get_group(get_group_id(&request)) {
+                Some(group) => match group
+                    .replica
+                    .require_undiverged_state()
+                    .and_then(|()| group.require_migration())
+                {
+                    Ok(()) => {
+                        responder.set_revision_source(group.tag_revision.clone());
+                        handler(group, request, responder)
+                    }
+                    Err(error) => responder.respond(Err(error)),
+                },
+                None => responder.respond(Err(RpcError::StaleMap)),
+            }
         });
     }
 

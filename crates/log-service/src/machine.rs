@@ -1,6 +1,8 @@
 //! Adapts the state of a log group to the Raft host.
 
 use std::ops::Deref;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use piecelog_history::{Command, HistoryOptions, IndexChanges, LogState, Output};
@@ -11,11 +13,25 @@ use piecelog_raft::{DigestJob, SnapshotChunks, StateMachine};
 use piecelog_service::feature_level::FeatureLevels;
 use piecelog_service::lease_timeout::LeaseTimeouts;
 
-pub struct LogMachine(LogState);
+/// The second field is at least the tag revision of the first, and can be read without a lock.
+pub struct LogMachine(LogState, Arc<AtomicU64>);
 
 impl LogMachine {
-    pub fn new(group: GroupId, options: HistoryOptions) -> Self {
-        Self(LogState::new(group, options))
+    /// Returns a function that creates the successive states of one replica.
+    pub fn create_factory(group: GroupId, options: HistoryOptions) -> impl Fn() -> Self {
+        let tag_revision = Arc::<AtomicU64>::default();
+        move || Self(LogState::new(group, options.clone()), tag_revision.clone())
+    }
+
+    pub(super) fn share_tag_revision(&self) -> Arc<AtomicU64> {
+        self.1.clone()
+    }
+
+    fn publish_tag_revision(&self) {
+        let revision = self.get_revisions().tag_revision;
+        if revision > self.1.load(Ordering::Relaxed) {
+            self.1.fetch_max(revision, Ordering::Relaxed);
+        }
     }
 
     pub(super) fn set_change_recording(&mut self, is_enabled: bool) {
@@ -73,7 +89,9 @@ impl StateMachine for LogMachine {
     }
 
     fn apply(&mut self, command: Command) -> Self::Output {
-        self.0.begin_command(command)
+        let output = self.0.begin_command(command);
+        self.publish_tag_revision();
+        output
     }
 
     fn needs_second_voter(command: &Command) -> bool {
@@ -97,7 +115,7 @@ impl StateMachine for LogMachine {
     }
 
     fn restore_chunk(&mut self, chunk: &[u8]) -> Result<(), DecodeError> {
-        self.0.restore_chunk(chunk)
+        self.0.restore_chunk(chunk).inspect(|()| self.publish_tag_revision())
     }
 
     fn validate_snapshot(&self) -> Result<(), String> {

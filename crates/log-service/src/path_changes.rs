@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use piecelog_history::{Command, Output};
-use piecelog_proto::namespace::{EntryKind, LookupPath};
+use piecelog_proto::namespace::Lookup;
 use piecelog_proto::path::StorePath;
 use piecelog_proto::publication::ChangeAtPath;
 use piecelog_proto::{ErrorKind, FileKey, GroupId, RpcError, Version};
@@ -72,10 +72,10 @@ impl LogGroup {
 
     /// Returns whether `path` names `file`.
     async fn confirm_path(&self, path: &StorePath, file: FileKey) -> Result<bool, RpcError> {
-        let lookup = LookupPath { path: path.clone(), allow_stale: false };
+        let lookup = Lookup { location: path.clone().into(), min_revision: None };
         let deadline = Instant::now() + LOOKUP_TIMEOUT;
         match self.context.call_group_by_any_route(GroupId::ROOT, lookup, deadline).await {
-            Ok(entry) => Ok(entry.kind == EntryKind::File(file)),
+            Ok(resolved) => Ok(resolved.inode.get_file() == Some(file)),
             Err(RpcError::Failed(error))
                 if matches!(error.kind, ErrorKind::NotFound | ErrorKind::NotADirectory) =>
             {

@@ -8,15 +8,13 @@ use piecelog_proto::checksum::CHUNK_BYTES;
 use piecelog_proto::compaction::TakeCompactionTasks;
 use piecelog_proto::log::space::{GetSpaceReport, SpaceReport};
 use piecelog_proto::log::{
-    Consistency, GetAppliedIndex, GetFileStatus, ResolveRead, SelectStaleVersions, VersionSelector,
+    GetAppliedIndex, GetFileStatus, GetRenameRevision, ResolveRead, VersionSelector,
 };
 use piecelog_proto::publication::{DiffVersions, GetRetention, ListVersions};
 use piecelog_proto::reclamation::{
     GetPieceStates, ListDeadPieces, ListLiveChunks, LogEpoch, PieceState, WaitForAllVoters,
 };
-use piecelog_proto::{
-    ErrorKind, FileId, GroupId, Request, Result, Role, RpcError, Version, format_error,
-};
+use piecelog_proto::{FileId, GroupId, Request, Result, Role, RpcError, format_error};
 use piecelog_rpc::Responder;
 
 use super::index_changes::list_dead_chunks;
@@ -77,7 +75,7 @@ impl GroupRoutes<'_> {
         self.add_async_handler(wait_for_all_voters, |request| request.group);
         self.add_handler(get_file_status, |request| request.file.group);
         self.add_handler(resolve_read, |request| request.file.group);
-        self.add_handler(select_stale_versions, |request| request.file.group);
+        self.add_handler(get_rename_revision, |request| request.file.group);
         self.add_linearizable(LogState::list_tags, |request| request.file.group);
         self.add_linearizable(LogState::find_untagged_files, |request| request.group);
         self.add_handler(list_versions, |request| request.file.group);
@@ -180,19 +178,6 @@ impl LogGroup {
             Err(_) => group.answer_after_quorum_check(request, query, responder),
         });
     }
-
-    fn permits_stale_answer(&self, file: FileId, consistency: Consistency) -> bool {
-        match consistency {
-            Consistency::Linearizable => false,
-            Consistency::Stale { min_version } => {
-                let status = self.replica.read_state().get_file_status(file);
-                status.is_ok_and(|status| status.version >= min_version)
-            }
-            Consistency::Applied { min_index } => {
-                *self.replica.watch_applied_index().borrow() >= min_index
-            }
-        }
-    }
 }
 
 async fn get_applied_index(group: Arc<LogGroup>, _: GetAppliedIndex) -> Result<u64, RpcError> {
@@ -234,32 +219,14 @@ fn resolve_read(group: Arc<LogGroup>, request: ResolveRead, responder: Responder
     group.answer_locally_if(is_sufficient, request, query, responder);
 }
 
-fn select_stale_versions(
+fn get_rename_revision(
     group: Arc<LogGroup>,
-    request: SelectStaleVersions,
-    responder: Responder<SelectStaleVersions>,
+    request: GetRenameRevision,
+    responder: Responder<GetRenameRevision>,
 ) {
-    let (count, max_count) = (request.selectors.len(), SelectStaleVersions::MAX_SELECTOR_COUNT);
-    if count > max_count {
-        let error =
-            format_error!(InvalidArgument, "selector count {count} exceeds the limit {max_count}");
-        return responder.respond(Err(error.into()));
-    }
-    let query = Query::<SelectStaleVersions> {
-        find_costly_file: |state, SelectStaleVersions { file, selectors }| {
-            let estimate = |selector| state.estimate_selector_units(file.id, selector, Version(0));
-            (selectors.iter().map(estimate).sum::<usize>() > MAX_LOCKED_QUERY_UNITS)
-                .then_some(file.id)
-        },
-        ..Query::from_cheap(|state, SelectStaleVersions { file, selectors }| {
-            let select = |selector| match state.resolve_read(file.id, selector, &[]) {
-                Err(error) if error.kind == ErrorKind::VersionNotFound => Ok(None),
-                result => result.map(|plan| Some(plan.version)),
-            };
-            selectors.iter().map(select).collect()
-        })
-    };
-    group.answer_locally_if(true, request, query, responder);
+    let is_sufficient = group.permits_stale_answer(request.file.id, request.consistency);
+    let query = Query::from_cheap(|state, _| Ok(state.get_revisions().rename_revision));
+    group.answer_locally_if(is_sufficient, request, query, responder);
 }
 
 fn list_versions(group: Arc<LogGroup>, request: ListVersions, responder: Responder<ListVersions>) {

@@ -60,10 +60,6 @@ impl Holds {
         self.unlinked_files.iter().copied()
     }
 
-    pub(super) fn is_unlinked(&self, file: FileKey) -> bool {
-        self.unlinked_files.contains(&file)
-    }
-
     /// Returns whether only holds kept `file`. Their end then no longer deletes it.
     pub(super) fn take_unlinked_file(&mut self, file: FileKey) -> bool {
         self.unlinked_files.remove(&file).is_some()

@@ -1,17 +1,20 @@
-//! The replicated namespace: paths, and the intents that tie them to histories in log groups.
+//! The replicated namespace: inodes, their directory entries, and the intents that tie them to
+//! histories in log groups.
 //!
-//! Creating a file takes two commands. The first allocates the file ID and records an intent. Once
-//! the log group has the history, the second links the path, and only then does the change take
-//! effect. Removing a path records an intent to delete the history. Every path therefore names an
-//! existing history, and every history has a path, a hold or an intent. Both commands check the
-//! preconditions of the request.
+//! A file gets its inode only once its log group has created its history. Discarding the inode
+//! records an intent to delete the history. Every inode of a file therefore has a history, and
+//! every history has an entry, a hold or an intent.
 
+mod creations;
 mod deleted_files;
+mod feed;
 mod holds;
+mod legacy;
 mod preconditions;
-mod rename_barriers;
+mod renames;
 mod replaced_files;
 mod results;
+mod snapshot;
 #[cfg(test)]
 mod tests;
 mod tree;
@@ -20,25 +23,25 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 use imbl::OrdMap;
-use piecelog_proto::cluster::{ClusterMap, QUORUM_COUNT, REPLICA_COUNT};
+use piecelog_proto::cluster::ClusterMap;
 use piecelog_proto::namespace::{
-    ChangeNamespace, ChangeOptions, Entry, EntryKind, HoldFiles, ModificationTime, NamespaceChange,
-    Owner,
+    ChangeNamespace, ChangeOptions, EntryKind, HoldFiles, Inode, Location, NamespaceChange,
 };
-use piecelog_proto::path::StorePath;
 use piecelog_proto::publication::UntaggedFile;
-use piecelog_proto::{FileId, FileKey, GroupId, Result, RpcError, Version, require};
+use piecelog_proto::{FileId, FileKey, GroupId, InodeId, Result, RpcError};
 use serde::{Deserialize, Serialize};
 
+pub use self::creations::Creation;
+pub use self::feed::MAX_EVENT_COUNT;
 use self::holds::Holds;
-pub use self::rename_barriers::BarrierIndexes;
+use self::legacy::{LegacyCommand, SnapshotConversion};
+use self::renames::RenameRevisions;
 use self::replaced_files::ReplacedFiles;
-pub use self::replaced_files::UndecidedFile;
+pub use self::results::AppliedChange;
 use self::results::RecentResults;
-pub use self::tree::EntryKey;
-use self::tree::{
-    DirectoryTree, Location, describe_existing_path, describe_unexpected_directory, validate_mode,
-};
+pub use self::snapshot::{NamespaceChunk, split_into_chunks};
+use self::tree::{ChangeContext, describe_existing_entry, validate_mode};
+pub use self::tree::{DirectoryTree, InodeRecord};
 
 /// A file ID is its log group's ID followed by a counter of this many bits. The IDs of a group are
 /// therefore dense, and its tombstones merge into few ranges.
@@ -46,8 +49,9 @@ const FILE_COUNTER_BITS: u32 = 40;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum NamespaceCommand {
+    /// The leader has confirmed the leases of `request`, and removed them.
     Change {
-        request: ChangeNamespace,
+        request: Box<ChangeNamespace>,
         unix_ms: u64,
     },
     /// Reports the log group's final answer to an [`Intent::Create`].
@@ -63,12 +67,6 @@ pub enum NamespaceCommand {
     ExpireHolder {
         holder: u64,
     },
-    /// Needs feature level 1.
-    ChangeIf {
-        request: ChangeNamespace,
-        options: ChangeOptions,
-        unix_ms: u64,
-    },
     /// Records an [`Intent::CloseTags`] for each of `files` that is undecided or a backup.
     BeginClosing {
         files: Vec<UntaggedFile>,
@@ -79,38 +77,13 @@ pub enum NamespaceCommand {
         is_closed: bool,
         unix_ms: u64,
     },
-    /// Records the latest commit of `file` in its entry, before a rename. Needs feature level 3.
-    RecordCommit {
-        path: StorePath,
-        file: FileKey,
-        modified: ModificationTime,
-    },
-    /// Precedes a rename that has no `RecordCommit`. Needs feature level 3.
-    AddBarrier {
-        path: StorePath,
-    },
-    /// Records an applied index that `group` reported after `barrier` was added.
-    RecordBarrierIndex {
-        group: GroupId,
-        barrier: u64,
-        applied_index: u64,
-    },
-    /// Replaces a version that a recovery has lost in the entry of `file`. Needs feature level 3.
-    LowerVersion {
-        key: EntryKey,
-        file: FileKey,
-        lost_version: Version,
-        modified: ModificationTime,
-    },
+    Legacy(LegacyCommand),
 }
 
 /// How far a [`ChangeNamespace`] request has got.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum ChangeProgress {
-    Applied {
-        entry: Entry,
-        unlinked_file: Option<FileKey>,
-    },
+    Applied(AppliedChange),
     /// This request or another one has an intent for `file` that decides the result. Once that is
     /// finished, the request either has a result or can be applied again.
     Pending {
@@ -126,22 +99,10 @@ pub enum Intent {
     Delete {
         last_id: FileId,
     },
-    /// A creation whose options are not the default. Needs feature level 1.
-    CreateIf(Creation, ChangeOptions),
     /// Closes the tags of a replaced file, unless it was tagged since `tag_revision`.
     CloseTags {
         tag_revision: u64,
     },
-    /// Needs feature level 3.
-    CreateOwned(Creation, ChangeOptions, Owner),
-}
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Creation {
-    request_id: u128,
-    path: StorePath,
-    exist_ok: bool,
-    pub clone_source: Option<(FileKey, Version)>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -149,16 +110,18 @@ pub struct Namespace {
     pub tree: DirectoryTree,
     pub results: RecentResults,
     pub holds: Holds,
+    #[serde(default)]
+    pub renames: RenameRevisions,
     /// A snapshot stores these separately, in chunks.
     #[serde(skip)]
     pub replaced_files: ReplacedFiles,
-    #[serde(skip)]
-    pub barrier_indexes: BarrierIndexes,
     intents: OrdMap<FileKey, Intent>,
-    /// The paths of the creations in `intents`.
-    pending_paths: OrdMap<StorePath, FileKey>,
+    /// The locations of the creations in `intents`.
+    pending_locations: OrdMap<Location, FileKey>,
     allocated_file_counts: BTreeMap<GroupId, u64>,
     last_chosen_group: GroupId,
+    #[serde(skip)]
+    conversion: SnapshotConversion,
 }
 
 impl Namespace {
@@ -167,12 +130,13 @@ impl Namespace {
             tree: DirectoryTree::new(unix_ms),
             results: RecentResults::new(max_result_count),
             holds: Holds::default(),
+            renames: RenameRevisions::default(),
             replaced_files: ReplacedFiles::default(),
-            barrier_indexes: BarrierIndexes::default(),
             intents: OrdMap::new(),
-            pending_paths: OrdMap::new(),
+            pending_locations: OrdMap::new(),
             allocated_file_counts: BTreeMap::new(),
             last_chosen_group: GroupId::ROOT,
+            conversion: SnapshotConversion::default(),
         }
     }
 
@@ -191,8 +155,11 @@ impl Namespace {
 
     /// Acts as if `count` changes had been applied whose results are no longer known, and deletes
     /// any histories that they created.
-    pub fn skip_changes(&mut self, count: u64, map: &ClusterMap) {
-        self.results.skip_revisions(count);
+    pub fn skip_changes(&mut self, count: u64, map: &ClusterMap, feature_level: u32) {
+        self.results.skip_results(count);
+        if !self.tree.begin_command(0, feature_level).is_legacy() {
+            self.tree.skip_changes(count);
+        }
         for group in map.list_log_groups() {
             let first_file = self.allocate_files(group, 1);
             let last_id = self.allocate_files(group, count).id;
@@ -200,45 +167,28 @@ impl Namespace {
         }
     }
 
-    /// Only a `Change` or a `ChangeIf` has an output.
+    /// Only a `Change` has an output.
     pub fn apply(
         &mut self,
         command: NamespaceCommand,
         map: &ClusterMap,
         feature_level: u32,
     ) -> Result<Option<ChangeProgress>, RpcError> {
+        self.conversion.finish();
+        let begin_command = |unix_ms| self.tree.begin_command(unix_ms, feature_level);
         match command {
             NamespaceCommand::Change { request, unix_ms } => {
-                return self
-                    .apply_request(request, Default::default(), map, feature_level, unix_ms)
-                    .map(Some);
-            }
-            NamespaceCommand::ChangeIf { request, options, unix_ms } => {
-                return self.apply_request(request, options, map, feature_level, unix_ms).map(Some);
+                return self.apply_request(*request, map, begin_command(unix_ms)).map(Some);
             }
             NamespaceCommand::FinishCreation { file, result, unix_ms } => {
-                self.finish_creation(file, result, unix_ms);
+                self.finish_creation(file, result, begin_command(unix_ms));
             }
             NamespaceCommand::FinishDeletion { file } => drop(self.intents.remove(&file)),
             NamespaceCommand::BeginClosing { files } => {
                 files.into_iter().for_each(|file| self.begin_closing(file));
             }
             NamespaceCommand::FinishClosing { attempt, is_closed, unix_ms } => {
-                self.finish_closing(attempt, is_closed, unix_ms, feature_level);
-            }
-            NamespaceCommand::RecordCommit { path, file, modified } => {
-                if self.tree.get_entry(&path).is_ok_and(|entry| {
-                    entry.kind == EntryKind::File(file) && entry.modified.version < modified.version
-                }) {
-                    self.tree.set_attributes(&path, None, Some(modified))?;
-                }
-            }
-            NamespaceCommand::AddBarrier { path } => self.add_barrier(&path),
-            NamespaceCommand::RecordBarrierIndex { group, barrier, applied_index } => {
-                self.barrier_indexes.record_index(group, barrier, applied_index);
-            }
-            NamespaceCommand::LowerVersion { key, file, lost_version, modified } => {
-                self.tree.lower_version(&key, file, lost_version, modified);
+                self.finish_closing(attempt, is_closed, begin_command(unix_ms));
             }
             NamespaceCommand::HoldFiles(request) => {
                 self.holds.check_capacity(&request)?;
@@ -249,6 +199,7 @@ impl Namespace {
                 let released_files = self.holds.remove_holder(holder);
                 self.delete_files(released_files);
             }
+            NamespaceCommand::Legacy(command) => self.apply_legacy_command(command),
         }
         Ok(None)
     }
@@ -256,42 +207,33 @@ impl Namespace {
     fn apply_request(
         &mut self,
         request: ChangeNamespace,
-        options: ChangeOptions,
         map: &ClusterMap,
-        feature_level: u32,
-        unix_ms: u64,
+        context: ChangeContext,
     ) -> Result<ChangeProgress, RpcError> {
-        let request_id = request.request_id;
         if let Some(result) = self.results.find_result(&request)? {
-            let unlinked_file =
-                self.replaced_files.find_undecided(|file| file.request_id == request_id);
-            return Ok(ChangeProgress::Applied { entry: result?, unlinked_file });
+            return Ok(ChangeProgress::Applied(result?));
         }
-        let progress = self.apply_change(request, options, map, feature_level, unix_ms);
-        match &progress {
-            Ok(ChangeProgress::Pending { .. }) => {}
-            Ok(ChangeProgress::Applied { entry, .. }) => {
-                self.results.record_result(request_id, Ok(*entry));
-            }
-            Err(error) => self.results.record_result(request_id, Err(error.clone())),
-        }
-        Ok(progress?)
+        let request_id = request.request_id;
+        let result = match self.apply_change(request, map, context) {
+            Ok(progress @ ChangeProgress::Pending { .. }) => return Ok(progress),
+            Ok(ChangeProgress::Applied(applied)) => Ok(applied),
+            Err(error) => Err(error),
+        };
+        self.results.record_result(request_id, result.clone(), context);
+        Ok(ChangeProgress::Applied(result?))
     }
 
     fn apply_change(
         &mut self,
-        ChangeNamespace { request_id, change, .. }: ChangeNamespace,
-        options: ChangeOptions,
+        ChangeNamespace { request_id, change, options, .. }: ChangeNamespace,
         map: &ClusterMap,
-        feature_level: u32,
-        unix_ms: u64,
+        context: ChangeContext,
     ) -> Result<ChangeProgress> {
         // This comes first, because the pending creation may be an earlier attempt of this request,
         // which must not fail while that attempt can still succeed.
-        if let NamespaceChange::CreateFile { path, .. }
-        | NamespaceChange::CreateOwned { path, is_directory: false, .. }
-        | NamespaceChange::CloneFile { target: path, .. } = &change
-            && let Some(&file) = self.pending_paths.get(path)
+        if let NamespaceChange::CreateFile { location, .. }
+        | NamespaceChange::CloneFile { target: location, .. } = &change
+            && let Some(&file) = self.pending_locations.get(location)
         {
             return Ok(ChangeProgress::Pending { file });
         }
@@ -300,189 +242,107 @@ impl Namespace {
         if let Some(file) = self.find_blocking_file(&change) {
             return Ok(ChangeProgress::Pending { file });
         }
-        let (entry, unlinked_file) = match change {
-            NamespaceChange::CreateFile { path, exist_ok } => {
-                let creation = Creation { request_id, path, exist_ok, clone_source: None };
-                return self.begin_creation(creation, options, None, map);
+        let applied = match change {
+            NamespaceChange::CreateFile { location, exist_ok } => {
+                let creation =
+                    Creation { request_id, location, exist_ok, clone_source: None, options };
+                return self.begin_creation(creation, map);
             }
-            NamespaceChange::CloneFile { source, version, target: path } => {
+            NamespaceChange::CloneFile { source, version, target: location } => {
                 let clone_source = Some((source, version));
-                let creation = Creation { request_id, path, exist_ok: false, clone_source };
-                return self.begin_creation(creation, options, None, map);
+                let creation =
+                    Creation { request_id, location, exist_ok: false, clone_source, options };
+                return self.begin_creation(creation, map);
             }
-            NamespaceChange::CreateDirectory { path, exist_ok } => {
-                (self.create_directory(&path, exist_ok, options.creation_mode, unix_ms)?, None)
+            NamespaceChange::CreateDirectory { location, exist_ok } => {
+                self.create_directory(&location, exist_ok, &options, context)?.into()
             }
             NamespaceChange::Rename { source, target, replace } => {
-                if feature_level >= 2 {
-                    self.tree.check_moved_paths(&source, &target)?;
-                }
-                let (entry, replaced) =
-                    self.tree.rename_entry(&source, &target, replace, unix_ms)?;
-                if source != target {
-                    self.forget_backup(entry);
-                    self.tree.record_change(
-                        self.tree.get_inode(&target)?.id,
-                        unix_ms,
-                        feature_level,
-                    );
-                }
-                let unlinked_file =
-                    replaced.and_then(|Location { key, inode }| match feature_level {
-                        0 | 1 => self.release_entry(inode.entry),
-                        _ => self.begin_replacement(UndecidedFile { request_id, key, inode }),
-                    });
-                (entry, unlinked_file)
+                self.rename_inode(&source, &target, replace, context)?
             }
-            NamespaceChange::Remove { path } => {
-                let entry = self.tree.remove_entry(&path, unix_ms)?;
-                self.forget_backup(entry);
-                (entry, self.release_entry(entry))
+            NamespaceChange::Remove { location } => {
+                let inode = self.tree.remove_entry(&location, context)?;
+                self.forget_backup(&inode);
+                let unlinked_file = inode.get_file();
+                unlinked_file.inspect(|&file| self.release_file(file, context));
+                AppliedChange { inode, unlinked_file }
             }
-            NamespaceChange::SetAttributes { path, mode, modified } => {
-                let entry = self.tree.set_attributes(&path, mode, modified)?;
-                self.tree.record_change(self.tree.get_inode(&path)?.id, unix_ms, feature_level);
-                (entry, None)
+            NamespaceChange::SetAttributes { location, mode, modified, owner } => {
+                self.tree.set_attributes(&location, mode, modified, owner, context)?.into()
             }
-            NamespaceChange::CreateOwned { path, is_directory: false, owner } => {
-                let creation = Creation { request_id, path, exist_ok: false, clone_source: None };
-                return self.begin_creation(creation, options, Some(owner), map);
-            }
-            NamespaceChange::CreateOwned { path, is_directory: true, owner } => {
-                self.create_directory(&path, false, options.creation_mode, unix_ms)?;
-                (self.tree.set_owner(&path, owner)?, None)
-            }
-            NamespaceChange::LinkBackup { path, entry, owner } => {
-                (entry, self.replace_unlinked_file(request_id, &path, entry, owner)?)
-            }
-            NamespaceChange::SetOwner { path, owner } => {
-                self.tree.record_change(self.tree.get_inode(&path)?.id, unix_ms, feature_level);
-                (self.tree.set_owner(&path, owner)?, None)
+            NamespaceChange::LinkBackup { location, inode } => {
+                let file = self.replace_unlinked_file(&location, inode, context)?;
+                AppliedChange { inode, unlinked_file: Some(file) }
             }
         };
-        Ok(ChangeProgress::Applied { entry, unlinked_file })
+        Ok(ChangeProgress::Applied(applied))
     }
 
     fn create_directory(
         &mut self,
-        path: &StorePath,
+        location: &Location,
         exist_ok: bool,
-        mode: Option<u16>,
-        unix_ms: u64,
-    ) -> Result<Entry> {
-        match self.tree.find_entry(path)? {
-            None => Ok(self.tree.create_entry(path, EntryKind::Directory, mode, unix_ms)),
-            Some(entry) if exist_ok && entry.kind == EntryKind::Directory => Ok(entry),
-            Some(_) => Err(describe_existing_path(path)),
+        options: &ChangeOptions,
+        context: ChangeContext,
+    ) -> Result<Inode> {
+        match self.tree.find_inode(location)? {
+            None => Ok(self.tree.create_inode(location, EntryKind::Directory, options, context)),
+            Some(inode) if exist_ok && inode.is_directory() => Ok(inode),
+            Some(_) => Err(describe_existing_entry(location)),
         }
     }
 
-    /// Returns the file that already satisfies `creation`, or `None` if its path is free.
-    fn find_existing_file(&self, creation: &Creation) -> Result<Option<Entry>> {
-        let path = &creation.path;
-        match self.tree.find_entry(path)? {
-            Some(_) if !creation.exist_ok => Err(describe_existing_path(path)),
-            Some(entry) if entry.kind == EntryKind::Directory => {
-                Err(describe_unexpected_directory(path))
-            }
-            entry => Ok(entry),
-        }
-    }
-
-    fn begin_creation(
+    fn rename_inode(
         &mut self,
-        creation: Creation,
-        options: ChangeOptions,
-        owner: Option<Owner>,
-        map: &ClusterMap,
-    ) -> Result<ChangeProgress> {
-        if let Some(entry) = self.find_existing_file(&creation)? {
-            return Ok(ChangeProgress::Applied { entry, unlinked_file: None });
+        source: &Location,
+        target: &Location,
+        replace: bool,
+        context: ChangeContext,
+    ) -> Result<AppliedChange> {
+        let is_unmoved = self.tree.get_inode(source).ok() == self.tree.get_inode(target).ok();
+        let (inode, replaced) = self.tree.rename_inode(source, target, replace, context)?;
+        if !is_unmoved {
+            self.forget_backup(&inode);
+            self.renames.record_rename(inode.kind, context.revision);
         }
-        let group = match creation.clone_source {
-            Some((source, _)) => source.group,
-            None => self.choose_group(map),
-        };
-        require!(map.list_log_groups().any(|id| id == group), "log group {group} does not exist");
-        let file = self.allocate_files(group, 1);
-        self.pending_paths.insert(creation.path.clone(), file);
-        let intent = if let Some(owner) = owner {
-            Intent::CreateOwned(creation, options, owner)
-        } else if options == ChangeOptions::default() {
-            Intent::Create(creation)
-        } else {
-            Intent::CreateIf(creation, options)
-        };
-        self.intents.insert(file, intent);
-        Ok(ChangeProgress::Pending { file })
-    }
-
-    /// Rotates through the groups that have a majority, because the files that are created
-    /// together tend to be busy together.
-    fn choose_group(&mut self, map: &ClusterMap) -> GroupId {
-        // The further hosts of a pending change do not vote yet. Earlier releases count them.
-        let host_count = if map.has_format_version(3) { REPLICA_COUNT } else { usize::MAX };
-        let next_group = map.list_log_groups().min_by_key(|&group| {
-            let hosts = map.raft_groups[&group].iter().take(host_count);
-            let up_hosts = hosts.filter(|&&host| map.is_node_up(host));
-            (up_hosts.count() < QUORUM_COUNT, group <= self.last_chosen_group)
-        });
-        self.last_chosen_group = next_group.expect("a cluster has a log group");
-        self.last_chosen_group
-    }
-
-    /// Returns the last of `file_count` new IDs.
-    fn allocate_files(&mut self, group: GroupId, file_count: u64) -> FileKey {
-        let count = self.allocated_file_counts.entry(group).or_default();
-        *count += file_count;
-        assert!(*count < 1 << FILE_COUNTER_BITS, "log group {group} has used all of its file IDs");
-        FileKey { group, id: FileId(u64::from(group.0) << FILE_COUNTER_BITS | *count) }
-    }
-
-    fn finish_creation(&mut self, file: FileKey, result: Result<()>, unix_ms: u64) {
-        let (creation, options, owner) = match self.intents.get(&file).cloned() {
-            Some(Intent::Create(creation)) => (creation, ChangeOptions::default(), None),
-            Some(Intent::CreateIf(creation, options)) => (creation, options, None),
-            Some(Intent::CreateOwned(creation, options, owner)) => (creation, options, Some(owner)),
-            Some(Intent::Delete { .. } | Intent::CloseTags { .. }) | None => return,
-        };
-        self.pending_paths.remove(&creation.path);
-        // A rename may have taken the path, or moved a parent, since the creation began.
-        let result = result.and_then(|()| self.check_preconditions(&options.preconditions));
-        let result = match result.and_then(|()| self.find_existing_file(&creation)).transpose() {
-            Some(result) => {
-                self.delete_files([file]);
-                result
+        let unlinked_file = replaced.and_then(|replaced| replaced.get_file());
+        match unlinked_file {
+            Some(file) if context.feature_level < 2 => self.release_file(file, context),
+            Some(file) => {
+                let entry = self.tree.get_entry(inode.id).expect("a moved inode has an entry");
+                self.begin_replacement(file, entry.clone());
+                self.renames.record_rename(EntryKind::File(file), context.revision);
             }
-            None => {
-                self.intents.remove(&file);
-                let (kind, mode) = (EntryKind::File(file), options.creation_mode);
-                let entry = self.tree.create_entry(&creation.path, kind, mode, unix_ms);
-                owner.map_or(Ok(entry), |owner| self.tree.set_owner(&creation.path, owner))
-            }
-        };
-        self.results.record_result(creation.request_id, result);
+            None => {}
+        }
+        Ok(AppliedChange { inode, unlinked_file })
     }
 
-    /// Returns the file of an entry that has lost its path, and deletes it unless it is held.
-    fn release_entry(&mut self, entry: Entry) -> Option<FileKey> {
-        let EntryKind::File(file) = entry.kind else { return None };
-        self.release_file(file);
-        Some(file)
-    }
-
-    fn release_file(&mut self, file: FileKey) {
+    /// Deletes a file that has lost its entry, unless it is held.
+    fn release_file(&mut self, file: FileKey, context: ChangeContext) {
         if !self.holds.retain_file(file) {
             self.delete_files([file]);
+        } else if context.is_legacy() {
+            self.tree.discard_inode(file.id.into());
+        } else {
+            // Open handles can still write to the file.
+            self.renames.record_rename(EntryKind::File(file), self.tree.get_revision());
         }
     }
 
     fn delete_files(&mut self, files: impl IntoIterator<Item = FileKey>) {
-        self.intents
-            .extend(files.into_iter().map(|file| (file, Intent::Delete { last_id: file.id })));
+        for file in files {
+            self.tree.discard_inode(file.id.into());
+            self.intents.insert(file, Intent::Delete { last_id: file.id });
+        }
     }
 }
 
 pub fn get_key_range(group: GroupId) -> RangeInclusive<FileKey> {
     FileKey { group, id: FileId(0) }..=FileKey { group, id: FileId(u64::MAX) }
+}
+
+fn get_inode_range(group: GroupId) -> RangeInclusive<InodeId> {
+    let base_id = u64::from(group.0) << FILE_COUNTER_BITS;
+    InodeId(base_id)..=InodeId(base_id + ((1 << FILE_COUNTER_BITS) - 1))
 }

@@ -1,10 +1,9 @@
 mod extreme_values;
-mod group_choice;
 mod replaced_files;
 
 use piecelog_controller::example_maps::create_map;
-use piecelog_proto::namespace::{ExpectedEntry, Precondition};
-use piecelog_proto::{ErrorKind, format_error};
+use piecelog_proto::namespace::{ExpectedEntry, ListDirectory, Precondition};
+use piecelog_proto::{ErrorKind, Version, format_error};
 
 use super::*;
 
@@ -22,7 +21,7 @@ impl Fixture {
         Self {
             namespace: Namespace::new(8, 0),
             map: create_map(3, 3),
-            feature_level: 2,
+            feature_level: 4,
             last_request_id: 0,
             options: ChangeOptions::default(),
         }
@@ -30,8 +29,13 @@ impl Fixture {
 
     fn create_request(&mut self, change: NamespaceChange) -> ChangeNamespace {
         self.last_request_id += 1;
-        let known_revision = self.namespace.results.get_revision();
-        ChangeNamespace { request_id: self.last_request_id, known_revision, change }
+        ChangeNamespace {
+            request_id: self.last_request_id,
+            known_result_count: self.namespace.results.get_total_count(),
+            change,
+            options: ChangeOptions::default(),
+            leases: Vec::new(),
+        }
     }
 
     fn apply_command(&mut self, command: NamespaceCommand) {
@@ -39,13 +43,17 @@ impl Fixture {
     }
 
     fn send_request(&mut self, request: &ChangeNamespace) -> Result<ChangeProgress, RpcError> {
-        self.namespace.apply_request(
-            request.clone(),
-            self.options.clone(),
-            &self.map,
-            self.feature_level,
-            1,
-        )
+        let request = ChangeNamespace { options: self.options.clone(), ..request.clone() };
+        let command = NamespaceCommand::Change { request: request.into(), unix_ms: 1 };
+        Ok(self.namespace.apply(command, &self.map, self.feature_level)?.unwrap())
+    }
+
+    fn finish_creation(&mut self, file: FileKey, result: Result<()>) {
+        self.apply_command(NamespaceCommand::FinishCreation { file, result, unix_ms: 1 });
+    }
+
+    fn get_inode(&self, path: &str) -> Inode {
+        self.namespace.tree.get_inode(&parse_path(path)).unwrap()
     }
 
     fn begin_creation(&mut self, request: &ChangeNamespace) -> FileKey {
@@ -59,9 +67,13 @@ impl Fixture {
     fn complete_request(&mut self, request: &ChangeNamespace) -> Result<EntryKind, ErrorKind> {
         loop {
             match self.send_request(request) {
-                Ok(ChangeProgress::Applied { entry, .. }) => return Ok(entry.kind),
+                Ok(ChangeProgress::Applied(applied)) => return Ok(applied.inode.kind),
                 Ok(ChangeProgress::Pending { file }) => {
-                    self.namespace.finish_creation(file, Ok(()), 1);
+                    self.finish_creation(file, Ok(()));
+                    // Below feature level 4, a repetition does not get the result.
+                    if self.feature_level < 4 {
+                        return Ok(EntryKind::File(file));
+                    }
                     self.finish_closing(file, 0, true);
                 }
                 Err(RpcError::Failed(error)) => return Err(error.kind),
@@ -83,16 +95,16 @@ impl Fixture {
     }
 
     fn get_kind(&self, path: &str) -> Result<EntryKind, ErrorKind> {
-        let entry = self.namespace.tree.get_entry(&parse_path(path));
+        let entry = self.namespace.tree.get_inode(&parse_path(path));
         entry.map(|entry| entry.kind).map_err(|error| error.kind)
     }
 
     fn set_precondition(&mut self, path: &str, expected: ExpectedEntry) {
-        self.options.preconditions = vec![Precondition { path: parse_path(path), expected }];
+        self.options.preconditions = vec![Precondition { location: parse_path(path), expected }];
     }
 
     fn identify_directory(&self, path: &str) -> ExpectedEntry {
-        ExpectedEntry::Directory(self.namespace.tree.get_inode(&parse_path(path)).unwrap().id)
+        ExpectedEntry::Inode(self.get_inode(path).id)
     }
 
     /// Applies the `change` of another client, which has no options.
@@ -112,12 +124,12 @@ impl Fixture {
     }
 }
 
-fn parse_path(path: &str) -> StorePath {
-    StorePath::parse(path).unwrap()
+fn parse_path(path: &str) -> Location {
+    Location::parse(path).unwrap()
 }
 
 fn build_create(path: &str, exist_ok: bool) -> NamespaceChange {
-    NamespaceChange::CreateFile { path: parse_path(path), exist_ok }
+    NamespaceChange::CreateFile { location: parse_path(path), exist_ok }
 }
 
 fn build_rename(source: &str, target: &str, replace: bool) -> NamespaceChange {
@@ -125,15 +137,20 @@ fn build_rename(source: &str, target: &str, replace: bool) -> NamespaceChange {
 }
 
 fn build_remove(path: &str) -> NamespaceChange {
-    NamespaceChange::Remove { path: parse_path(path) }
+    NamespaceChange::Remove { location: parse_path(path) }
 }
 
 fn build_create_directory(path: &str) -> NamespaceChange {
-    NamespaceChange::CreateDirectory { path: parse_path(path), exist_ok: false }
+    NamespaceChange::CreateDirectory { location: parse_path(path), exist_ok: false }
 }
 
 fn build_set_mode(path: &str, mode: u16) -> NamespaceChange {
-    NamespaceChange::SetAttributes { path: parse_path(path), mode: Some(mode), modified: None }
+    NamespaceChange::SetAttributes {
+        location: parse_path(path),
+        mode: Some(mode),
+        modified: None,
+        owner: None,
+    }
 }
 
 #[test]
@@ -161,7 +178,7 @@ fn a_creation_that_fails_or_loses_its_path_deletes_its_history() {
         fixture.create_request(NamespaceChange::CloneFile { source, version: Version(1), target });
     let clone = fixture.begin_creation(&request);
     assert_eq!(clone.group, source.group);
-    fixture.namespace.finish_creation(clone, Err(format_error!(VersionExpired, "expired")), 1);
+    fixture.finish_creation(clone, Err(format_error!(VersionExpired, "expired")));
     assert_eq!(fixture.complete_request(&request), Err(ErrorKind::VersionExpired));
 
     let request = fixture.create_request(build_create("/target", false));
@@ -218,14 +235,13 @@ fn invalid_changes_leave_the_tree_unchanged() {
 fn a_rename_moves_a_subtree_and_deletes_a_replaced_file() {
     let mut fixture = Fixture::new();
     let [moved, replaced] = ["/a/b/moved", "/replaced"].map(|path| fixture.create_file(path));
-    let parent = fixture.namespace.tree.get_inode(&parse_path("/a/b")).unwrap();
+    let parent = fixture.get_inode("/a/b");
     fixture.apply_change(build_rename("/a", "/x/y", false)).unwrap();
-    let child = fixture.namespace.tree.get_child(parent.id, "moved").unwrap();
-    assert_eq!(child.entry.kind, EntryKind::File(moved));
-    let paths = fixture.namespace.tree.find_paths(&[moved.id, FileId(0)]);
-    assert_eq!(paths, [Some(parse_path("/x/y/b/moved")), None]);
-    let files = fixture.namespace.tree.find_files(|name| ["b", "moved"].contains(&name));
-    assert_eq!(files, [(moved, parse_path("/x/y/b/moved"))]);
+    let tree = &fixture.namespace.tree;
+    let child = tree.get_inode(&Location::from_name(parent.id, "moved").unwrap()).unwrap();
+    assert_eq!(child.kind, EntryKind::File(moved));
+    let paths = [child.id, InodeId(0)].map(|id| tree.find_path(id));
+    assert_eq!(paths, [Some(parse_path("/x/y/b/moved").path), None]);
     fixture.apply_change(build_rename("/x/y/b/moved", "/replaced", true)).unwrap();
     fixture.apply_change(build_rename("/replaced", "/replaced", true)).unwrap();
     assert_eq!(fixture.get_kind("/a"), Err(ErrorKind::NotFound));
@@ -261,10 +277,13 @@ fn files_rotate_through_the_groups_and_list_in_pages() {
     }
     assert_eq!(Vec::from_iter(fixture.namespace.allocated_file_counts.values()), [&10; 8]);
     fixture.create_file("/other/file");
-    let (tree, path) = (&fixture.namespace.tree, parse_path("/directory"));
+    let (tree, location) = (&fixture.namespace.tree, parse_path("/directory"));
     let mut listed = Vec::<String>::new();
     for has_more in [true, true, true, false] {
-        let page = tree.list_directory(&path, listed.last().cloned(), 20).unwrap();
+        let start_after = listed.last().cloned().unwrap_or_default();
+        let page = tree
+            .list_directory(&ListDirectory { location: location.clone(), start_after }, 20)
+            .unwrap();
         assert_eq!(page.has_more, has_more);
         listed.extend(page.entries.into_iter().map(|(name, _)| name));
     }
@@ -308,10 +327,10 @@ fn a_failed_precondition_reports_its_cause() {
         ("/a", ExpectedEntry::AnyFile, Err(ErrorKind::IsADirectory)),
         ("/a/file", ExpectedEntry::AnyDirectory, Err(ErrorKind::NotADirectory)),
         ("/a/moved", ExpectedEntry::AnyFile, Err(ErrorKind::NotFound)),
-        ("/a/moved", ExpectedEntry::File(moved), Err(ErrorKind::Conflict)),
-        ("/a/file", ExpectedEntry::File(held), Err(ErrorKind::NotFound)),
-        ("/a/file", ExpectedEntry::File(removed), Err(ErrorKind::NotFound)),
-        ("/a/file", ExpectedEntry::File(moved), Ok(EntryKind::File(moved))),
+        ("/a/moved", ExpectedEntry::Inode(moved.id.into()), Err(ErrorKind::Conflict)),
+        ("/a/file", ExpectedEntry::Inode(held.id.into()), Err(ErrorKind::Conflict)),
+        ("/a/file", ExpectedEntry::Inode(removed.id.into()), Err(ErrorKind::Conflict)),
+        ("/a/file", ExpectedEntry::Inode(moved.id.into()), Ok(EntryKind::File(moved))),
         ("/a", ExpectedEntry::AnyDirectory, Ok(EntryKind::Directory)),
     ] {
         fixture.set_precondition(path, entry);
@@ -362,8 +381,22 @@ fn the_creation_mode_applies_only_to_the_new_entry() {
     fixture.apply_change(build_create_directory("/directory")).unwrap();
     fixture.apply_change(build_create("/existing", true)).unwrap();
     let modes = ["/parent/file", "/directory", "/parent", "/existing"]
-        .map(|path| fixture.namespace.tree.get_entry(&parse_path(path)).unwrap().mode);
+        .map(|path| fixture.namespace.tree.get_inode(&parse_path(path)).unwrap().mode);
     assert_eq!(modes, [0o700, 0o700, 0o755, 0o644]);
     fixture.options.creation_mode = Some(0o10000);
     assert_eq!(fixture.apply_change(build_create("/new", false)), Err(ErrorKind::InvalidArgument));
+}
+
+#[test]
+fn new_files_avoid_a_group_without_a_majority_of_its_voters() {
+    let mut fixture = Fixture { map: create_map(9, 9), ..Fixture::new() };
+    let hosts = fixture.map.raft_groups.get_mut(&GroupId(1)).unwrap();
+    let learner = fixture.map.nodes.keys().find(|node| !hosts.contains(node)).unwrap();
+    hosts.push(*learner);
+    for host in &hosts[..2] {
+        fixture.map.nodes.get_mut(host).unwrap().is_up = false;
+    }
+    for index in 0..fixture.map.raft_groups.len() {
+        assert_ne!(fixture.create_file(&format!("/{index}")).group, GroupId(1));
+    }
 }

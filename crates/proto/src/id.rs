@@ -41,6 +41,9 @@ define_ids! {
     Epoch(u64);
     /// Identifies a file. File IDs are never reused.
     FileId(u64);
+    /// Identifies an inode of the namespace. It survives renames, and is never reused. The inode of
+    /// a file has the number of its [`FileId`], and every other inode has a lower number than any file.
+    InodeId(u64);
     /// Identifies a lease within one log group, which allocates them in increasing order.
     LeaseId(u64);
     /// Numbers the pieces, requests and pins of one lease, starting at 0.
@@ -52,6 +55,16 @@ define_ids! {
 impl GroupId {
     /// The group that holds the namespace and the cluster map. Log groups start at 1.
     pub const ROOT: Self = Self(0);
+}
+
+impl InodeId {
+    pub const ROOT: Self = Self(1);
+}
+
+impl From<FileId> for InodeId {
+    fn from(file: FileId) -> Self {
+        Self(file.0)
+    }
 }
 
 /// A file and the log group that holds its history.

@@ -9,6 +9,7 @@ mod lease_handle;
 pub mod locks;
 pub mod pins;
 pub mod space;
+mod stale_reads;
 
 use std::ops::{Range, RangeInclusive};
 
@@ -17,6 +18,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 pub use self::lease_handle::{LeaseHandle, LeaseSecret};
+pub use self::stale_reads::{GetRenameRevision, MinimumState, RecordRename};
 use crate::cluster::RetentionPolicy;
 use crate::codec::compact;
 use crate::compaction::CompactionBacklog;
@@ -39,7 +41,6 @@ define_methods! {
     309, Node: CreateHistory => ();
     310, Node: DeleteHistories => ();
     317, Reader: GetAppliedIndex => u64;
-    318, Reader: SelectStaleVersions => Vec<Option<Version>>;
 }
 
 /// Newly settled sequences. The client repeats them until a request that carries them succeeds.
@@ -211,22 +212,8 @@ pub struct PinnedVersion {
 pub enum Consistency {
     /// The answer reflects every commit acknowledged before the query began.
     Linearizable,
-    /// Any replica whose latest version of the file is at least `min_version` may answer.
-    Stale { min_version: Version },
-    /// Any replica that has applied the Raft log up to `min_index` may answer. Needs format version 3.
-    Applied { min_index: u64 },
-}
-
-/// Applies all `selectors` to one state of any replica. A selector that matches no version gives
-/// `None`. Needs format version 3.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct SelectStaleVersions {
-    pub file: FileKey,
-    pub selectors: Vec<VersionSelector>,
-}
-
-impl SelectStaleVersions {
-    pub const MAX_SELECTOR_COUNT: usize = 16;
+    /// Any replica that has reached this state may answer.
+    Stale(MinimumState),
 }
 
 /// Returns a Raft log index that covers every commit acknowledged before the request began.

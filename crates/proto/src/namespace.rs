@@ -1,26 +1,30 @@
-//! Requests to the root group about paths. Its leader answers unless a request allows stale state.
+//! Requests to the root group about the namespace: a table of inodes, and the directory entries
+//! that name them.
+//!
+//! The namespace has a *revision*, which increases with each command that changes an entry or an
+//! inode. The leader answers with its latest revision, unless a request permits an older one.
+
+mod changes;
+mod events;
+
+use std::fmt;
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::log::{Consistency, LeaseHandle};
+pub use self::changes::*;
+pub use self::events::*;
 use crate::path::StorePath;
-use crate::{ByteRange, FileId, FileKey, GroupId, Version, define_methods};
+use crate::{ByteRange, FileId, FileKey, GroupId, InodeId, Result, Version, define_methods};
 
 define_methods! {
-    200, Reader: LookupPath => Entry;
+    200, Reader: Lookup => ResolvedInode;
     201, Reader: ListDirectory => DirectoryPage;
-    202, Writer: GetNamespaceRevision => u64;
-    203, Writer: ChangeNamespace => Entry;
+    202, Writer: GetResultCount => u64;
+    203, Writer: ChangeNamespace => Inode;
     204, Reader: HoldFiles => ();
     205, Reader: FindPaths => Vec<Option<StorePath>>;
-    206, Reader: LookupInode => Inode;
-    207, Reader: LookupChild => Inode;
-    208, Reader: ListDirectoryIf => DirectoryPage;
-    209, Writer: ChangeNamespaceIf => Entry;
-    212, Reader: LookupDetails => (Inode, InodeDetails);
-    213, Reader: ListChildren => ChildrenPage;
-    217, Reader: LookupStalePath => StaleEntry;
-    218, Writer: ChangeUnderLeases => Entry;
+    206, Reader: WatchNamespace => WatchResult;
     219, Admin: RepeatDeletions => Option<FileId>;
 }
 
@@ -28,10 +32,6 @@ define_methods! {
 pub const MAX_HELD_FILES: usize = 65_536;
 /// The most files in one [`FindPaths`] request.
 pub const MAX_FIND_FILES: usize = 1024;
-/// The most preconditions in one [`ChangeOptions`].
-pub const MAX_PRECONDITIONS: usize = 4;
-/// The most leases in one [`ChangeUnderLeases`] request: two for each log group.
-pub const MAX_CHANGE_LEASES: usize = 2048;
 /// The writer of a temporary file holds an `Fcntl` lock on this range, or the root group removes the file.
 /// No `off_t` reaches it, so it conflicts with no lock of a mount.
 pub const WRITER_LOCK_RANGE: ByteRange = ByteRange { start: (1 << 63) + 1, end: u64::MAX };
@@ -42,23 +42,58 @@ pub enum EntryKind {
     Directory,
 }
 
+/// The attributes of a file or directory. The log group of a file has its size and its content.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Entry {
+pub struct Inode {
+    pub id: InodeId,
     pub kind: EntryKind,
     /// POSIX permission bits, which the store keeps but does not enforce.
     pub mode: u16,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub owner: Option<Owner>,
     pub modified: ModificationTime,
+    /// When the inode was last renamed or had attributes set. It is `None` for a directory whose
+    /// entries have changed since.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub changed_unix_ms: Option<u64>,
+    /// The number of directory entries that name the inode. It is 0 for a removed file that is open.
+    pub link_count: u32,
+    /// The revision at which these attributes, or the entries of this directory, last changed.
+    pub revision: u64,
 }
 
-impl Entry {
-    /// Returns a new entry with mode 0644 for a file, or 0755 for a directory.
-    pub fn new(kind: EntryKind, unix_ms: u64) -> Self {
-        let mode = if kind == EntryKind::Directory { 0o755 } else { 0o644 };
-        Self { kind, mode, modified: ModificationTime::from_unix_ms(unix_ms) }
+impl Inode {
+    /// Returns an inode without links, with mode 0644 for a file or 0755 for a directory.
+    pub fn new(id: InodeId, kind: EntryKind, unix_ms: u64) -> Self {
+        Self {
+            id,
+            kind,
+            mode: if kind == EntryKind::Directory { 0o755 } else { 0o644 },
+            owner: None,
+            modified: ModificationTime::from_unix_ms(unix_ms),
+            changed_unix_ms: None,
+            link_count: 0,
+            revision: 0,
+        }
+    }
+
+    pub fn new_root(unix_ms: u64) -> Self {
+        Self { link_count: 1, ..Self::new(InodeId::ROOT, EntryKind::Directory, unix_ms) }
+    }
+
+    pub fn is_directory(&self) -> bool {
+        self.kind == EntryKind::Directory
+    }
+
+    pub fn get_file(&self) -> Option<FileKey> {
+        match self.kind {
+            EntryKind::File(file) => Some(file),
+            EntryKind::Directory => None,
+        }
     }
 }
 
-/// When an entry was created, when the names in a directory last changed, or the time that
+/// When an inode was created, when the entries of a directory last changed, or the time that
 /// [`NamespaceChange::SetAttributes`] set.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ModificationTime {
@@ -74,55 +109,6 @@ impl ModificationTime {
     }
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct LookupPath {
-    pub path: StorePath,
-    /// Lets any root replica answer if it has the path.
-    pub allow_stale: bool,
-}
-
-/// Like a [`LookupPath`] with `allow_stale`. Needs format version 3.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct LookupStalePath {
-    pub path: StorePath,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct StaleEntry {
-    pub entry: Entry,
-    /// If set, only a query with this consistency selects a version that the file had at this path.
-    pub required_consistency: Option<Consistency>,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct LookupInode {
-    pub path: StorePath,
-}
-
-/// Looks `name` up in a directory, whatever its current path is.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct LookupChild {
-    pub directory_id: u64,
-    pub name: String,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Inode {
-    /// Survives renames, and is never reused.
-    pub id: u64,
-    pub entry: Entry,
-}
-
-impl Inode {
-    pub fn new_root(unix_ms: u64) -> Self {
-        Self { id: 1, entry: Entry::new(EntryKind::Directory, unix_ms) }
-    }
-
-    pub fn is_directory(self) -> bool {
-        self.entry.kind == EntryKind::Directory
-    }
-}
-
 /// Numeric IDs, which the store keeps but does not enforce.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Owner {
@@ -130,176 +116,98 @@ pub struct Owner {
     pub group_id: u32,
 }
 
-/// The attributes that format version 3 adds to an [`Inode`].
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct InodeDetails {
-    pub owner: Option<Owner>,
-    /// When the entry was last renamed or had attributes set. It is `None` for a directory whose
-    /// names have changed since.
-    pub changed_unix_ms: Option<u64>,
+/// Identifies a directory entry.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct EntryKey {
+    pub directory: InodeId,
+    pub name: Arc<str>,
 }
 
-/// Like the request that it contains, with the details. Needs format version 3.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum LookupDetails {
-    Path(LookupInode),
-    Child(LookupChild),
+impl EntryKey {
+    pub fn new(directory: InodeId, name: &str) -> Self {
+        Self { directory, name: name.into() }
+    }
 }
 
-/// Lists a directory, whatever its current path is. Needs format version 3.
+/// A path that starts at the inode `base`, whatever the current path of that inode is.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Location {
+    pub base: InodeId,
+    /// `/` names `base` itself.
+    pub path: StorePath,
+}
+
+impl Location {
+    /// Parses a path that starts at the root directory.
+    pub fn parse(path: &str) -> Result<Self> {
+        StorePath::parse(path).map(Self::from)
+    }
+
+    /// Fails if `name` is no valid path.
+    pub fn from_name(directory: InodeId, name: &str) -> Result<Self> {
+        Ok(Self { base: directory, path: StorePath::parse(&format!("/{name}"))? })
+    }
+}
+
+impl From<StorePath> for Location {
+    fn from(path: StorePath) -> Self {
+        Self { base: InodeId::ROOT, path }
+    }
+}
+
+impl From<InodeId> for Location {
+    fn from(base: InodeId) -> Self {
+        Self { base, path: StorePath::root() }
+    }
+}
+
+impl fmt::Display for Location {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match (self.base, self.path.as_str()) {
+            (InodeId::ROOT, path) => write!(formatter, "{path:?}"),
+            (base, "/") => write!(formatter, "inode {base}"),
+            (base, path) => write!(formatter, "{:?} in directory {base}", &path[1..]),
+        }
+    }
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct ListChildren {
-    pub directory_id: u64,
+pub struct Lookup {
+    pub location: Location,
+    /// Lets any replica that has reached this revision answer, also with an error.
+    pub min_revision: Option<u64>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ResolvedInode {
+    pub inode: Inode,
+    /// The directory that contains the inode. The root directory and a removed file have none.
+    pub parent: Option<InodeId>,
+    /// The revision of the last rename of any inode on the path. See [`crate::log::RecordRename`].
+    pub rename_revision: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListDirectory {
+    pub location: Location,
     /// The last name of the previous page, or empty.
     pub start_after: String,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct ChildrenPage {
-    /// The ID of the directory's parent. The root is its own.
-    pub parent_id: u64,
-    /// Ordered by name.
-    pub children: Vec<(String, Inode)>,
-    pub has_more: bool,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct ListDirectory {
-    pub path: StorePath,
-    /// The last name of the previous page.
-    pub start_after: Option<String>,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct DirectoryPage {
-    /// Names and entries, ordered by name.
-    pub entries: Vec<(String, Entry)>,
+    /// The revision of the namespace that the page shows.
+    pub revision: u64,
+    pub directory: ResolvedInode,
+    /// Ordered by name.
+    pub entries: Vec<(String, Inode)>,
     pub has_more: bool,
 }
 
-/// Returns the path of each file that has one, for display. Any root replica answers, from a
-/// state that may be stale, and the time grows with the size of the namespace.
+/// Returns the path of each file, or `None` for a file that has been removed.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct FindPaths {
     pub files: Vec<FileId>,
-}
-
-/// Returns the number of [`ChangeNamespace`] requests applied so far.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct GetNamespaceRevision;
-
-/// Applies `change` at most once, and returns the entry that it created, moved or removed.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct ChangeNamespace {
-    /// Random, and the same in every attempt. The root keeps the most recent results by this ID.
-    pub request_id: u128,
-    /// A revision read before the first attempt. If the root has discarded the result of any later
-    /// revision and does not know `request_id`, it answers `ResultExpired`.
-    pub known_revision: u64,
-    pub change: NamespaceChange,
-}
-
-/// Missing parent directories of a new path are created.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum NamespaceChange {
-    CreateFile {
-        path: StorePath,
-        exist_ok: bool,
-    },
-    CreateDirectory {
-        path: StorePath,
-        exist_ok: bool,
-    },
-    /// Moves a file or directory. An existing target gives `AlreadyExists` unless `replace` is set.
-    Rename {
-        source: StorePath,
-        target: StorePath,
-        replace: bool,
-    },
-    /// Removes a file or an empty directory.
-    Remove {
-        path: StorePath,
-    },
-    /// Creates `target`, in the log group of `source`, with the content of a pinned `version`.
-    CloneFile {
-        source: FileKey,
-        version: Version,
-        target: StorePath,
-    },
-    /// Sets the attributes that are not `None`.
-    SetAttributes {
-        path: StorePath,
-        mode: Option<u16>,
-        modified: Option<ModificationTime>,
-    },
-    /// Creates a file or directory that must not exist. Needs format version 3.
-    CreateOwned {
-        path: StorePath,
-        is_directory: bool,
-        owner: Owner,
-    },
-    /// Needs format version 3.
-    SetOwner {
-        path: StorePath,
-        owner: Owner,
-    },
-    /// Treats the file of `entry` as replaced at `path`, which need not exist, so that it becomes a
-    /// backup if it has tags. Fails with `NotFound` unless only a hold keeps that file. Needs format
-    /// version 3.
-    LinkBackup {
-        path: StorePath,
-        entry: Entry,
-        owner: Option<Owner>,
-    },
-}
-
-/// What `path` must name at the moment when the root group applies a change or answers a query.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Precondition {
-    pub path: StorePath,
-    pub expected: ExpectedEntry,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub enum ExpectedEntry {
-    /// The directory with this [`Inode::id`]. Another entry, or none, gives `Conflict`.
-    Directory(u64),
-    /// This file. Another entry, or none, gives `Conflict`, except that a file that has been
-    /// removed gives `NotFound` until its history is deleted.
-    File(FileKey),
-    /// A directory gives `IsADirectory`, and no entry `NotFound`.
-    AnyFile,
-    /// A file gives `NotADirectory`, and no entry `NotFound`.
-    AnyDirectory,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct ListDirectoryIf {
-    pub request: ListDirectory,
-    pub precondition: Precondition,
-}
-
-/// Unless `options` is the default, it is refused until all hosts of the root group support it.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct ChangeNamespaceIf {
-    pub request: ChangeNamespace,
-    pub options: ChangeOptions,
-}
-
-/// Like `request`, but fails with `Fenced` if one of `leases` has ended before it arrives. Needs
-/// format version 3.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct ChangeUnderLeases {
-    pub request: ChangeNamespaceIf,
-    pub leases: Vec<(GroupId, LeaseHandle)>,
-}
-
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct ChangeOptions {
-    /// The first one that does not hold determines the error.
-    pub preconditions: Vec<Precondition>,
-    /// Replaces the default mode of the entry that the change creates, but not of its parents.
-    pub creation_mode: Option<u16>,
 }
 
 /// Keeps `files` readable and writable through open handles after their paths are removed.
@@ -315,9 +223,9 @@ pub struct HoldFiles {
     pub files: Vec<FileKey>,
 }
 
-/// Deletes again the histories of the removed files of `group` from the ID `start`, and returns the
-/// `start` of the next request, if one is needed. It also lowers the indexes of rename barriers to
-/// the length of the recovered log. Idempotent. Needs format version 3.
+/// Repeats what the survivor of the recovered log group `group` may have missed: the record of the
+/// last rename, and the deletions of the removed files from the ID `start`. Returns the `start` of
+/// the next request, if one is needed. Idempotent.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RepeatDeletions {
     pub group: GroupId,

@@ -24,6 +24,10 @@ pub fn is_temporary_name(name: &str) -> bool {
 pub struct StorePath(String);
 
 impl StorePath {
+    pub fn root() -> Self {
+        Self("/".into())
+    }
+
     /// Validates `path`, and removes repeated and trailing slashes.
     pub fn parse(path: &str) -> Result<Self> {
         if path.len() > MAX_PATH_BYTES {

@@ -30,7 +30,7 @@ impl RootService {
 
     async fn scan_backups(&self, group: GroupId) -> Result<(), RpcError> {
         let backups = self.read_namespace(|namespace| namespace.replaced_files.backups.clone())?;
-        let ids = Vec::from_iter(backups.range(get_key_range(group)).map(|(file, _)| file.id));
+        let ids = Vec::from_iter(backups.range(get_key_range(group)).map(|file| file.id));
         for page in ids.chunks(MAX_PAGE_ITEMS) {
             let query = FindUntaggedFiles { group, files: page.to_vec() };
             let files = self.context.call_group(group, &query).await?;

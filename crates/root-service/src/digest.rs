@@ -1,11 +1,11 @@
 //! The digest with which the replicas of the root group compare their states.
 //!
-//! It covers the paths, and the members of the cluster and its groups. A change of the records needs
+//! It covers the inodes, and the members of the cluster and its groups. A change of the records needs
 //! a new [`DIGEST_VERSION`].
 
+use piecelog_namespace::InodeRecord;
 use piecelog_proto::cluster::ClusterMap;
 use piecelog_proto::digest::SetDigest;
-use piecelog_proto::namespace::EntryKind;
 
 use crate::RootMachine;
 
@@ -13,12 +13,13 @@ pub(crate) const DIGEST_VERSION: u32 = 1;
 
 pub(crate) fn compute_digest(state: &RootMachine) -> u64 {
     let mut digest = SetDigest::default();
-    for (key, inode) in &state.namespace.tree.inodes {
-        let file = match inode.entry.kind {
-            EntryKind::File(file) => Some((file.group, file.id)),
-            _ => None,
-        };
-        digest.add_record("inode", (key, file, inode.entry.mode));
+    let tree = &state.namespace.tree;
+    digest.add_record("revision", tree.get_revision());
+    for InodeRecord { inode, entry, rename_revision } in tree.iter_inodes() {
+        let entry = entry.as_ref().map(|entry| (entry.directory, &*entry.name));
+        let owner = inode.owner.map(|owner| (owner.user_id, owner.group_id));
+        let revisions = (inode.revision, rename_revision);
+        digest.add_record("inode", (inode.id, entry, inode.mode, owner, revisions));
     }
     add_map(&mut digest, &state.membership.map);
     digest.value()

@@ -66,9 +66,7 @@ async fn execute_intent(
     intent: Intent,
 ) -> Result<(), RpcError> {
     let command = match intent {
-        Intent::Create(creation)
-        | Intent::CreateIf(creation, _)
-        | Intent::CreateOwned(creation, ..) => {
+        Intent::Create(creation) => {
             let result = match create_history(context, replica, file, creation).await {
                 Err(RpcError::Failed(error)) => Err(error),
                 result => Ok(result?),

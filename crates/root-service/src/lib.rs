@@ -10,11 +10,10 @@ mod idle_timers;
 mod intents;
 mod lease_checks;
 mod lost_deletions;
-mod lost_versions;
 mod machine;
 mod path_requests;
 mod removals;
-mod renamed_versions;
+mod rename_order;
 mod temporary_files;
 pub mod token;
 mod tokens;
@@ -27,8 +26,8 @@ use parking_lot::{Mutex, RwLock};
 use piecelog_controller::storage_placement::ClusterUsage;
 use piecelog_proto::cluster::{ClusterMap, CounterSkip, NodeHealth};
 use piecelog_proto::control::Forwarded;
-use piecelog_proto::log::RenewLease;
-use piecelog_proto::namespace::LookupPath;
+use piecelog_proto::log::{RecordRename, RenewLease};
+use piecelog_proto::namespace::Lookup;
 use piecelog_proto::{MIN_FORMAT_VERSION, NodeId, Request, RpcError};
 use piecelog_raft::{RaftHost, Replica};
 use piecelog_rpc::{Router, Secret};
@@ -82,6 +81,7 @@ pub struct RootService {
     /// For how long the log disk of each node has hung.
     log_disk_timers: IdleTimers<NodeId>,
     holder_timers: IdleTimers<u64>,
+    recorded_renames: rename_order::RecordedRenames,
     usage: Mutex<ClusterUsage>,
     /// What each node has reported in this term. The controller copies it into the map.
     reported_health: Mutex<BTreeMap<NodeId, NodeHealth>>,
@@ -105,6 +105,7 @@ impl RootService {
             node_timers: IdleTimers::default(),
             disk_timers: IdleTimers::default(),
             holder_timers: IdleTimers::default(),
+            recorded_renames: Default::default(),
             usage: Mutex::default(),
             reported_health: Mutex::default(),
             log_disk_timers: IdleTimers::default(),
@@ -115,7 +116,8 @@ impl RootService {
     pub fn register(self: &Arc<Self>, router: &mut Router) {
         self.register_path_requests(router);
         self.register_administration(router);
-        router.add_async_handler(self, Self::forward_call::<LookupPath>);
+        router.add_async_handler(self, Self::forward_call::<Lookup>);
+        router.add_async_handler(self, Self::forward_call::<RecordRename>);
         router.add_async_handler(self, Self::forward_call::<RenewLease>);
     }
 
@@ -145,7 +147,7 @@ impl RootService {
                 },
                 intents::drive_intents(&service.context, replica),
                 service.remove_untagged_backups(),
-                service.retry_barrier_indexes(),
+                service.record_renames(replica),
                 service.remove_abandoned_files()
             );
         });

@@ -19,10 +19,7 @@ impl RootService {
         let namespace = self.query_latest(|state| state.namespace.clone()).await?;
         let is_log_group = self.get_applied_map()?.list_log_groups().any(|id| id == group);
         require!(is_log_group, "log group {group} does not exist");
-        self.lower_barrier_indexes(group).await?;
-        if start == FileId(0) {
-            self.lower_entry_versions(group).await?;
-        }
+        self.record_last_rename(group).await?;
         let context = &self.context;
         let list_ranges = move || namespace.list_deleted_files(group, start);
         let mut ranges = context.environment.run_blocking(list_ranges).await.into_iter();

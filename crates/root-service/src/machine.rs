@@ -8,15 +8,14 @@ use piecelog_controller::membership::{Membership, MembershipCommand};
 use piecelog_controller::storage_commands::apply_storage_commands;
 use piecelog_legacy::{ValueKind, is_legacy_record};
 use piecelog_namespace::{
-    BarrierIndexes, ChangeProgress, EntryKey, Namespace, NamespaceCommand, UndecidedFile,
+    ChangeProgress, Namespace, NamespaceChunk, NamespaceCommand, split_into_chunks,
 };
 use piecelog_proto::cluster::{ClusterEpoch, ClusterMap, CounterSkip};
 use piecelog_proto::codec::{self, DecodeError};
 use piecelog_proto::control::FoundingRecord;
 use piecelog_proto::membership::TokenInfo;
-use piecelog_proto::namespace::{Inode, InodeDetails};
 use piecelog_proto::repair::StorageCommand;
-use piecelog_proto::{Epoch, FileKey, GroupId, MIN_FORMAT_VERSION, RpcError};
+use piecelog_proto::{Epoch, GroupId, MIN_FORMAT_VERSION, RpcError};
 use piecelog_raft::{DigestJob, SnapshotChunks, StateMachine};
 use piecelog_service::feature_level::FeatureLevels;
 use piecelog_service::lease_timeout::LeaseTimeouts;
@@ -27,7 +26,6 @@ use super::RootOptions;
 use super::tokens::TokenRegistry;
 use crate::token::TokenClaims;
 
-const ENTRIES_PER_CHUNK: usize = 16_384;
 /// An upper bound for the number of committed commands that the last surviving replica lacks.
 const MAX_LOST_COMMAND_COUNT: u64 = 1 << 30;
 
@@ -94,32 +92,15 @@ pub struct RootMachine {
 #[derive(Serialize, Deserialize)]
 enum SnapshotChunk {
     State(Box<RootMachine>),
-    Inodes(Vec<(EntryKey, Inode)>),
+    Namespace(NamespaceChunk),
     /// The gateway URLs that format 3 and earlier recorded, which are dropped.
     #[serde(skip_serializing, alias = "UrlFilterWords")]
     UrlVersions(IgnoredAny),
     /// Absent at level 0, when a host may be unable to decode it.
     FeatureLevel(u32),
-    UndecidedFiles(Vec<(FileKey, UndecidedFile)>),
-    Backups(Vec<(FileKey, EntryKey)>),
-    InodeDetails(Vec<(u64, InodeDetails)>),
     TokenKeyDigest(u64),
     LeaseTimeout(Duration),
     RetiredTokens(Vec<(u64, TokenRegistry)>),
-    Barriers(Vec<(u64, u64)>),
-    BarrierIndexes(BarrierIndexes),
-}
-
-fn split_map<M: Clone + IntoIterator>(
-    map: &M,
-    create_chunk: fn(Vec<M::Item>) -> SnapshotChunk,
-) -> impl Iterator<Item = SnapshotChunk> + use<M> {
-    // `into_iter` takes linear time, so `flatten` defers it to the thread that encodes.
-    let mut entries = std::iter::once(map.clone()).flatten();
-    std::iter::from_fn(move || {
-        let chunk: Vec<_> = entries.by_ref().take(ENTRIES_PER_CHUNK).collect();
-        (!chunk.is_empty()).then(|| create_chunk(chunk))
-    })
 }
 
 impl RootMachine {
@@ -154,7 +135,7 @@ impl RootMachine {
 
     fn skip_lost_commands(&mut self, version_count: u64, change_count: u64) {
         Arc::make_mut(&mut self.membership.map).skip_versions(version_count);
-        self.namespace.skip_changes(change_count, &self.membership.map);
+        self.namespace.skip_changes(change_count, &self.membership.map, self.feature_level);
         // Storage nodes may have sealed the epochs that this replica knows.
         self.membership.update_map(|map| {
             let commands = map.nodes.keys().map(|&node| StorageCommand::Rejoin { node });
@@ -284,33 +265,20 @@ impl StateMachine for RootMachine {
 
     /// The other commands let a recovered group grow, or are repeated after another recovery.
     fn needs_second_voter(command: &RootCommand) -> bool {
-        matches!(
-            command,
-            RootCommand::Namespace(
-                NamespaceCommand::Change { .. } | NamespaceCommand::ChangeIf { .. }
-            )
-        )
+        matches!(command, RootCommand::Namespace(NamespaceCommand::Change { .. }))
     }
 
     fn create_snapshot(&mut self) -> SnapshotChunks {
-        let state = SnapshotChunk::State(Box::new(self.clone()));
-        let indexes = self.namespace.barrier_indexes.clone();
-        let chunks = std::iter::once(state)
+        let mut state = Box::new(self.clone());
+        let namespace_chunks = state.namespace.take_chunks();
+        let chunks = std::iter::once(SnapshotChunk::State(state))
             .chain(
                 (self.feature_level > 0).then_some(SnapshotChunk::FeatureLevel(self.feature_level)),
             )
             .chain(self.token_key_digest.map(SnapshotChunk::TokenKeyDigest))
-            .chain(split_map(&self.retired_tokens, SnapshotChunk::RetiredTokens))
+            .chain(split_into_chunks(self.retired_tokens.clone(), SnapshotChunk::RetiredTokens))
             .chain(self.lease_timeout.map(SnapshotChunk::LeaseTimeout))
-            .chain(split_map(&self.namespace.tree.inodes, SnapshotChunk::Inodes))
-            .chain(split_map(&self.namespace.tree.details, SnapshotChunk::InodeDetails))
-            .chain(split_map(&self.namespace.tree.barriers, SnapshotChunk::Barriers))
-            .chain((indexes.last_barrier > 0).then_some(SnapshotChunk::BarrierIndexes(indexes)))
-            .chain(split_map(
-                &self.namespace.replaced_files.undecided,
-                SnapshotChunk::UndecidedFiles,
-            ))
-            .chain(split_map(&self.namespace.replaced_files.backups, SnapshotChunk::Backups));
+            .chain(namespace_chunks.map(SnapshotChunk::Namespace));
         Box::new(chunks.map(|chunk| codec::encode(&chunk)))
     }
 
@@ -322,14 +290,7 @@ impl StateMachine for RootMachine {
     fn restore_chunk(&mut self, mut chunk: &[u8]) -> Result<(), DecodeError> {
         match ValueKind::RootSnapshotChunk.take_record(&mut chunk)? {
             SnapshotChunk::State(state) => *self = *state,
-            SnapshotChunk::Inodes(inodes) => self.namespace.tree.store_inodes(inodes),
-            SnapshotChunk::InodeDetails(details) => self.namespace.tree.details.extend(details),
-            SnapshotChunk::Barriers(barriers) => self.namespace.tree.barriers.extend(barriers),
-            SnapshotChunk::BarrierIndexes(indexes) => self.namespace.barrier_indexes = indexes,
-            SnapshotChunk::UndecidedFiles(files) => {
-                self.namespace.replaced_files.undecided.extend(files)
-            }
-            SnapshotChunk::Backups(files) => self.namespace.replaced_files.backups.extend(files),
+            SnapshotChunk::Namespace(chunk) => self.namespace.restore_chunk(chunk),
             SnapshotChunk::UrlVersions(_) => {}
             SnapshotChunk::TokenKeyDigest(digest) => self.token_key_digest = Some(digest),
             SnapshotChunk::RetiredTokens(tokens) => self.retired_tokens.extend(tokens),
@@ -341,9 +302,7 @@ impl StateMachine for RootMachine {
 
     fn validate_snapshot(&self) -> Result<(), String> {
         let map = &self.membership.map;
-        if !self.namespace.tree.inodes.contains_key(&EntryKey::default()) {
-            return Err("the root directory is missing".into());
-        }
+        self.namespace.validate_snapshot()?;
         if !map.raft_groups.contains_key(&GroupId::ROOT) || map.list_log_groups().next().is_none() {
             return Err(format!("the map has only the Raft groups {:?}", map.raft_groups.keys()));
         }
@@ -354,9 +313,7 @@ impl StateMachine for RootMachine {
 #[cfg(test)]
 mod tests {
     use piecelog_controller::example_maps::create_map;
-    use piecelog_proto::namespace::{ChangeNamespace, ChangeOptions, NamespaceChange, Owner};
-    use piecelog_proto::path::StorePath;
-    use piecelog_proto::publication::UntaggedFile;
+    use piecelog_proto::namespace::{ChangeNamespace, ChangeOptions, Location, NamespaceChange};
 
     use super::*;
 
@@ -389,104 +346,29 @@ mod tests {
     }
 
     #[test]
-    fn inode_details_need_level_3_survive_a_snapshot_and_end_with_their_entry() {
-        let founding = FoundingRecord { map: create_map(3, 3).into(), unix_ms: 1 };
-        let mut restored = RootMachine::new(&founding, &RootOptions::default());
-        let (mut machine, mut request_id) = (restored.clone(), 0);
-        let mut count_details = |machine: &mut RootMachine, change| {
-            request_id += 1;
-            let request = ChangeNamespace { request_id, known_revision: 0, change };
-            let command = NamespaceCommand::Change { request, unix_ms: 2 };
-            machine.apply(RootCommand::Namespace(command)).unwrap();
-            machine.namespace.tree.details.len()
-        };
-        let [old, new] = ["/old", "/new"].map(|path| move || StorePath::parse(path).unwrap());
-        count_details(
-            &mut machine,
-            NamespaceChange::CreateDirectory { path: new(), exist_ok: false },
-        );
-        let rename = NamespaceChange::Rename { source: new(), target: old(), replace: true };
-        assert_eq!(count_details(&mut machine, rename.clone()), 0);
-        machine.apply(RootCommand::RaiseFeatureLevel(3)).unwrap();
-        for user_id in [1, 2] {
-            let owner = Owner { user_id, group_id: 3 };
-            let creation = NamespaceChange::CreateOwned { path: new(), is_directory: true, owner };
-            count_details(&mut machine, creation);
-            machine
-                .apply(RootCommand::Namespace(NamespaceCommand::AddBarrier { path: new() }))
-                .unwrap();
-            assert_eq!(count_details(&mut machine, rename.clone()), 1);
-        }
-        machine.create_snapshot().for_each(|chunk| restored.restore_chunk(&chunk).unwrap());
-        assert!(restored == machine);
-        assert_eq!(count_details(&mut restored, NamespaceChange::Remove { path: old() }), 0);
-        assert!(restored.namespace.tree.barriers.is_empty());
-    }
-
-    #[test]
-    fn a_snapshot_restores_undecided_files_and_backups() {
-        let founding = FoundingRecord { map: create_map(3, 3).into(), unix_ms: 1 };
-        let mut restored = RootMachine::new(&founding, &RootOptions::default());
-        let (mut machine, mut request_id) = (restored.clone(), 0);
-        machine.apply(RootCommand::RaiseFeatureLevel(3)).unwrap();
-        let mut apply_change = |machine: &mut RootMachine, change| {
-            request_id += 1;
-            let request = ChangeNamespace { request_id, known_revision: 0, change };
-            let command = NamespaceCommand::Change { request, unix_ms: 2 };
-            let output = machine.apply(RootCommand::Namespace(command)).unwrap();
-            let RootOutput::Progress(ChangeProgress::Pending { file }) = output else {
-                return None;
-            };
-            let command = NamespaceCommand::FinishCreation { file, result: Ok(()), unix_ms: 2 };
-            machine.apply(RootCommand::Namespace(command)).unwrap();
-            Some(file)
-        };
-        let [backup, _] = ["/a/t", "/b/t"].map(|path| {
-            let [source, target] = ["/source", path].map(|path| StorePath::parse(path).unwrap());
-            let [replaced, _] = [&target, &source].map(|path| {
-                let creation = NamespaceChange::CreateFile { path: path.clone(), exist_ok: false };
-                apply_change(&mut machine, creation).unwrap()
-            });
-            apply_change(&mut machine, NamespaceChange::Rename { source, target, replace: true });
-            replaced
-        });
-        let attempt = UntaggedFile { file: backup, tag_revision: 0 };
-        let command = NamespaceCommand::FinishClosing { attempt, is_closed: false, unix_ms: 2 };
-        machine.apply(RootCommand::Namespace(command)).unwrap();
-        let [directory, source, target] =
-            ["/c/d", "/a", "/c"].map(|path| StorePath::parse(path).unwrap());
-        for change in [
-            NamespaceChange::CreateDirectory { path: directory.clone(), exist_ok: false },
-            NamespaceChange::Remove { path: directory },
-            NamespaceChange::Rename { source, target, replace: true },
-        ] {
-            apply_change(&mut machine, change);
-        }
-        let replaced_files = &machine.namespace.replaced_files;
-        assert_eq!((replaced_files.undecided.len(), replaced_files.backups.len()), (1, 1));
-        machine.create_snapshot().for_each(|chunk| restored.restore_chunk(&chunk).unwrap());
-        assert_eq!(restored, machine);
-    }
-
-    #[test]
     fn a_snapshot_restores_the_same_state() {
         let founding = FoundingRecord { map: create_map(3, 3).into(), unix_ms: 1 };
         let mut restored = RootMachine::new(&founding, &RootOptions::default());
         let mut machine = restored.clone();
-        for index in 0..2 * ENTRIES_PER_CHUNK {
-            let path = StorePath::parse(&format!("/run/{index}")).unwrap();
+        machine.apply(RootCommand::RaiseFeatureLevel(MIN_FORMAT_VERSION)).unwrap();
+        for index in 0..20_000 {
+            let location = Location::parse(&format!("/run/{index}")).unwrap();
             let change = match index % 10 {
-                0 => NamespaceChange::CreateFile { path, exist_ok: false },
-                _ => NamespaceChange::CreateDirectory { path, exist_ok: false },
+                0 => NamespaceChange::CreateFile { location, exist_ok: false },
+                _ => NamespaceChange::CreateDirectory { location, exist_ok: false },
             };
-            let request = ChangeNamespace { request_id: index as u128, known_revision: 0, change };
             let creation_mode = (index % 20 == 0).then_some(0o700);
             let options = ChangeOptions { creation_mode, ..Default::default() };
-            let command = NamespaceCommand::ChangeIf { request, options, unix_ms: 2 };
+            let request = ChangeNamespace {
+                request_id: index,
+                known_result_count: 0,
+                change,
+                options,
+                leases: Vec::new(),
+            };
+            let command = NamespaceCommand::Change { request: request.into(), unix_ms: 2 };
             machine.apply(RootCommand::Namespace(command)).unwrap();
         }
-        assert_eq!(machine.create_snapshot().count(), 3);
-        machine.apply(RootCommand::RaiseFeatureLevel(1)).unwrap();
         let (expected, chunks) = (machine.clone(), machine.create_snapshot());
         machine.apply(RootCommand::RevokeTokens { name: "admin".into() }).unwrap();
         let chunks: Vec<_> = chunks.collect();
@@ -494,7 +376,7 @@ mod tests {
         assert_eq!(restored.validate_snapshot(), Err("the root directory is missing".into()));
         chunks[1..].iter().for_each(|chunk| restored.restore_chunk(chunk).unwrap());
         assert_eq!(restored.validate_snapshot(), Ok(()));
-        assert_eq!(chunks.len(), 4);
+        assert!(chunks.len() > 9, "the inodes, the events and the results need three chunks each");
         assert!(restored == expected && restored != machine);
     }
 }

@@ -1,114 +1,79 @@
-//! Serves the requests about paths.
+//! Serves the requests about the namespace.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use piecelog_namespace::{ChangeProgress, Namespace, NamespaceCommand};
-use piecelog_proto::limits::MAX_NAME_BYTES;
+use piecelog_namespace::{AppliedChange, ChangeProgress, Namespace, NamespaceCommand};
 use piecelog_proto::namespace::{
-    ChangeNamespace, ChangeNamespaceIf, ChangeOptions, ChangeUnderLeases, ChildrenPage,
-    DirectoryPage, Entry, EntryKind, FindPaths, GetNamespaceRevision, HoldFiles, Inode,
-    InodeDetails, ListChildren, ListDirectory, ListDirectoryIf, LookupChild, LookupDetails,
-    LookupInode, LookupPath, LookupStalePath, MAX_CHANGE_LEASES, MAX_FIND_FILES, MAX_HELD_FILES,
-    MAX_PRECONDITIONS, NamespaceChange, Precondition, StaleEntry,
+    ChangeNamespace, DirectoryPage, FindPaths, GetResultCount, HoldFiles, Inode, ListDirectory,
+    Lookup, MAX_CHANGE_LEASES, MAX_FIND_FILES, MAX_HELD_FILES, MAX_PRECONDITIONS, ResolvedInode,
+    WatchNamespace, WatchResult,
 };
 use piecelog_proto::path::StorePath;
-use piecelog_proto::{FileKey, Result, RpcError, require};
-use piecelog_rpc::Router;
+use piecelog_proto::publication::MAX_POLL_TIMEOUT;
+use piecelog_proto::{FileKey, MIN_FORMAT_VERSION, Request, Result, RpcError, require};
+use piecelog_rpc::{Responder, Router};
 use piecelog_service::feature_level::require_feature_level;
 
 use super::RootService;
 use super::machine::{RootCommand, RootOutput};
 
-/// How long one attempt of a request waits for an intent.
-const INTENT_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long one attempt of a request waits for a log group.
+pub(super) const INTENT_TIMEOUT: Duration = Duration::from_secs(2);
 
 impl RootService {
     pub(super) fn register_path_requests(self: &Arc<Self>, router: &mut Router) {
-        router.add_async_handler(self, Self::look_up_path);
-        router.add_async_handler(self, Self::look_up_stale_path);
-        router.add_async_handler(self, Self::look_up_inode);
-        router.add_async_handler(self, Self::look_up_child);
-        router.add_async_handler(self, |service, request| service.list_directory(request, None));
-        router.add_async_handler(self, |service, ListDirectoryIf { request, precondition }| {
-            service.list_directory(request, Some(precondition))
-        });
-        router.add_async_handler(self, Self::look_up_details);
-        router.add_async_handler(self, Self::list_children);
-        router.add_async_handler(self, Self::find_paths);
-        router.add_async_handler(self, Self::get_revision);
-        router.add_async_handler(self, Self::change_namespace);
-        router.add_async_handler(self, |service, request| {
-            service.change_namespace(ChangeUnderLeases { request, leases: Vec::new() })
-        });
-        router.add_async_handler(self, |service, request| {
-            let request = ChangeNamespaceIf { request, options: Default::default() };
-            service.change_namespace(ChangeUnderLeases { request, leases: Vec::new() })
-        });
+        self.add_revision_handler(router, Self::look_up);
+        self.add_revision_handler(router, Self::list_directory);
+        self.add_revision_handler(router, Self::find_paths);
+        self.add_revision_handler(router, Self::watch_namespace);
+        self.add_revision_handler(router, Self::change_namespace);
+        router.add_async_handler(self, Self::get_result_count);
         router.add_async_handler(self, Self::hold_files);
         router.add_async_handler(self, Self::repeat_deletions);
     }
 
-    async fn look_up_path(self: Arc<Self>, request: LookupPath) -> Result<Entry, RpcError> {
-        if request.allow_stale {
-            let stale = self.look_up_stale_path(LookupStalePath { path: request.path }).await?;
-            // The client has missed the upgrade, and this response cannot carry a rename barrier.
-            return stale.required_consistency.map_or(Ok(stale.entry), |_| Err(RpcError::StaleMap));
+    /// Registers a handler whose responses, errors included, carry the revision of the namespace.
+    fn add_revision_handler<R: Request, F>(
+        self: &Arc<Self>,
+        router: &mut Router,
+        handler: fn(Arc<Self>, R) -> F,
+    ) where
+        F: Future<Output = Result<R::Response, RpcError>> + Send + 'static,
+    {
+        router.add_handler(self, move |service, request, _, mut responder: Responder<R>| {
+            let Ok(replica) = service.get_replica() else {
+                return responder.respond(Err(RpcError::StaleMap));
+            };
+            let response = handler(service.clone(), request);
+            let respond = async move {
+                let result = response.await;
+                responder.set_revision(replica.read_state().namespace.tree.get_revision());
+                responder.respond(result);
+            };
+            service.context.environment.spawn(respond).detach();
+        });
+    }
+
+    async fn look_up(self: Arc<Self>, request: Lookup) -> Result<ResolvedInode, RpcError> {
+        let Lookup { location, min_revision } = request;
+        if let Some(min_revision) = min_revision {
+            let replica = self.get_replica()?;
+            require_feature_level(&replica, MIN_FORMAT_VERSION)?;
+            let tree = &replica.read_state().namespace.tree;
+            if tree.get_revision() >= min_revision {
+                return Ok(tree.look_up(&location)?);
+            }
         }
-        Ok(self.query_latest(|state| state.namespace.tree.get_entry(&request.path)).await??)
-    }
-
-    async fn look_up_stale_path(
-        self: Arc<Self>,
-        LookupStalePath { path }: LookupStalePath,
-    ) -> Result<StaleEntry, RpcError> {
-        if let Ok(entry) = self.read_namespace(|namespace| namespace.get_stale_entry(&path))? {
-            return Ok(entry);
-        }
-        Ok(self.query_latest(|state| state.namespace.get_stale_entry(&path)).await??)
-    }
-
-    async fn look_up_inode(self: Arc<Self>, request: LookupInode) -> Result<Inode, RpcError> {
-        Ok(self.look_up_details(LookupDetails::Path(request)).await?.0)
-    }
-
-    async fn look_up_child(self: Arc<Self>, request: LookupChild) -> Result<Inode, RpcError> {
-        Ok(self.look_up_details(LookupDetails::Child(request)).await?.0)
-    }
-
-    async fn look_up_details(
-        self: Arc<Self>,
-        request: LookupDetails,
-    ) -> Result<(Inode, InodeDetails), RpcError> {
-        if let LookupDetails::Child(child) = &request {
-            let length = child.name.len();
-            require!(
-                length <= MAX_NAME_BYTES,
-                "name length {length} exceeds the limit of {MAX_NAME_BYTES} bytes"
-            );
-        }
-        Ok(self.query_latest(|state| state.namespace.tree.look_up_details(&request)).await??)
-    }
-
-    async fn list_children(
-        self: Arc<Self>,
-        request: ListChildren,
-    ) -> Result<ChildrenPage, RpcError> {
-        let tree = self.query_latest(|state| state.namespace.tree.clone()).await?;
-        Ok(tree.build_children_page(request, self.options.max_page_length)?)
+        Ok(self.query_latest(|state| state.namespace.tree.look_up(&location)).await??)
     }
 
     async fn list_directory(
         self: Arc<Self>,
-        ListDirectory { path, start_after }: ListDirectory,
-        precondition: Option<Precondition>,
+        request: ListDirectory,
     ) -> Result<DirectoryPage, RpcError> {
-        let query = self.query_latest(|state| {
-            let namespace = &state.namespace;
-            namespace.check_preconditions(precondition.as_slice()).map(|()| namespace.tree.clone())
-        });
-        let tree = query.await??;
-        Ok(tree.list_directory(&path, start_after, self.options.max_page_length)?)
+        let tree = self.query_latest(|state| state.namespace.tree.clone()).await?;
+        Ok(tree.list_directory(&request, self.options.max_page_length)?)
     }
 
     async fn find_paths(
@@ -120,97 +85,76 @@ impl RootService {
             file_count <= MAX_FIND_FILES,
             "{file_count} files exceed the limit of {MAX_FIND_FILES}"
         );
-        let tree = self.read_namespace(|namespace| namespace.tree.clone())?;
-        Ok(self.context.environment.run_blocking(move || tree.find_paths(&files)).await)
+        let tree = self.query_latest(|state| state.namespace.tree.clone()).await?;
+        Ok(files.into_iter().map(|file| tree.find_path(file.into())).collect())
     }
 
-    /// Any applied revision is correct. An older one only makes `ResultExpired` likelier.
-    async fn get_revision(self: Arc<Self>, _: GetNamespaceRevision) -> Result<u64, RpcError> {
-        Ok(self.get_leading_replica()?.read_state().namespace.results.get_revision())
+    async fn watch_namespace(
+        self: Arc<Self>,
+        WatchNamespace { after_revision, poll_timeout }: WatchNamespace,
+    ) -> Result<WatchResult, RpcError> {
+        let replica = self.get_replica()?;
+        let mut applied_index = replica.watch_applied_index();
+        let has_changed = || replica.read_state().namespace.tree.get_revision() != after_revision;
+        self.query_latest(|_| ()).await?;
+        let change = async { while !has_changed() && applied_index.changed().await.is_ok() {} };
+        if tokio::time::timeout(poll_timeout.min(MAX_POLL_TIMEOUT), change).await.is_err() {
+            // A leader that has been cut off must not report that nothing has changed (I3).
+            self.query_latest(|_| ()).await?;
+        }
+        let tree = replica.read_state().namespace.tree.clone();
+        Ok(tree.list_events(after_revision, self.options.max_page_length))
+    }
+
+    /// Any applied count is correct. An older one only makes `ResultExpired` likelier.
+    async fn get_result_count(self: Arc<Self>, _: GetResultCount) -> Result<u64, RpcError> {
+        Ok(self.get_leading_replica()?.read_state().namespace.results.get_total_count())
     }
 
     async fn change_namespace(
         self: Arc<Self>,
-        ChangeUnderLeases { request, leases }: ChangeUnderLeases,
-    ) -> Result<Entry, RpcError> {
-        let ChangeNamespaceIf { request, options } = request;
+        mut request: ChangeNamespace,
+    ) -> Result<Inode, RpcError> {
+        let leases = std::mem::take(&mut request.leases);
         let lease_count = leases.len();
         require!(
             lease_count <= MAX_CHANGE_LEASES,
             "{lease_count} leases exceed the limit of {MAX_CHANGE_LEASES}"
         );
-        let precondition_count = options.preconditions.len();
+        let precondition_count = request.options.preconditions.len();
         require!(
             precondition_count <= MAX_PRECONDITIONS,
             "{precondition_count} preconditions exceed the limit of {MAX_PRECONDITIONS}"
         );
-        let mut unrecorded_target = None;
-        if let NamespaceChange::Rename { source, target, replace } = &request.change
-            && source != target
-        {
-            // A rename that will be refused must not restrict stale reads.
-            let mut tree = self.query_latest(|state| state.namespace.tree.clone()).await?;
-            match tree.rename_entry(source, target, *replace, 0) {
-                Ok((entry, _)) => self.record_latest_commit(source, entry).await?,
-                Err(_) => unrecorded_target = Some(target),
-            }
-        }
-        loop {
+        // Once the request may have been logged, a failure to wait is not a refusal.
+        let describe_interruption = |error: RpcError| RpcError::Interrupted(error.to_string());
+        let applied = loop {
             self.confirm_leases(&request, &leases).await?;
-            match self.propose_change(request.clone(), options.clone()).await? {
-                ChangeProgress::Applied { entry, unlinked_file } => {
-                    if let Some(target) = unrecorded_target {
-                        let result = self.record_latest_commit(target, entry).await;
-                        result.map_err(|error| RpcError::Interrupted(error.to_string()))?;
-                    }
-                    // The stored result of a repeated removal has only the entry.
-                    let removed_file = match (&request.change, entry.kind) {
-                        (NamespaceChange::Remove { .. }, EntryKind::File(file)) => Some(file),
-                        _ => None,
-                    };
-                    if let Some(file) = unlinked_file.or(removed_file) {
-                        // The file must have its backup name, or refuse the writes of open handles.
-                        let decision = self.wait_until(|namespace| !namespace.has_intent(file));
-                        decision.await.map_err(|error| RpcError::Interrupted(error.to_string()))?;
-                    }
-                    return Ok(entry);
-                }
-                ChangeProgress::Pending { file } => {
-                    // The request may own the intent, so a failure to wait is not a refusal.
-                    match self.wait_for_result(&request, file).await {
-                        Ok(Some(result)) => return Ok(result?),
-                        Ok(None) => {}
-                        Err(error) => return Err(RpcError::Interrupted(error.to_string())),
-                    }
-                }
+            let file = match self.propose_change(request.clone()).await? {
+                ChangeProgress::Applied(applied) => break applied,
+                ChangeProgress::Pending { file } => file,
+            };
+            let result = self.wait_for_result(&request, file).await;
+            if let Some(result) = result.map_err(describe_interruption)? {
+                break result?;
             }
+        };
+        if let Some(file) = applied.unlinked_file {
+            // The file must have its backup name, or refuse the writes of open handles.
+            let decision = self.wait_until(|namespace| !namespace.has_intent(file));
+            decision.await.map_err(describe_interruption)?;
         }
+        let records = self.wait_for_rename_records(&request.change, applied);
+        records.await.map_err(describe_interruption)?;
+        Ok(applied.inode)
     }
 
     pub(super) async fn propose_change(
         &self,
         request: ChangeNamespace,
-        options: ChangeOptions,
     ) -> Result<ChangeProgress, RpcError> {
-        // A leader raises the level shortly after the format version. Until then, tags would be lost.
-        if matches!(request.change, NamespaceChange::Rename { .. })
-            && self.context.cluster_router.get_map().has_format_version(2)
-        {
-            require_feature_level(&self.get_leading_replica()?, 2)?;
-        }
-        if let NamespaceChange::CreateOwned { .. }
-        | NamespaceChange::SetOwner { .. }
-        | NamespaceChange::LinkBackup { .. } = request.change
-        {
-            require_feature_level(&self.get_leading_replica()?, 3)?;
-        }
         let unix_ms = self.context.environment.get_unix_ms();
-        let command = if options == ChangeOptions::default() {
-            NamespaceCommand::Change { request, unix_ms }
-        } else {
-            require_feature_level(&self.get_leading_replica()?, 1)?;
-            NamespaceCommand::ChangeIf { request, options, unix_ms }
-        };
+        let command = NamespaceCommand::Change { request: Box::new(request), unix_ms };
         match self.execute_command(RootCommand::Namespace(command)).await? {
             RootOutput::Progress(progress) => Ok(progress),
             output => unreachable!("a namespace change has the output {output:?}"),
@@ -222,7 +166,7 @@ impl RootService {
         &self,
         request: &ChangeNamespace,
         file: FileKey,
-    ) -> Result<Option<Result<Entry>>, RpcError> {
+    ) -> Result<Option<Result<AppliedChange>>, RpcError> {
         self.wait_until(|namespace| !namespace.is_pending(file)).await?;
         self.read_namespace(|namespace| namespace.results.find_result(request))?
     }

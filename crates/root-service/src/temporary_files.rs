@@ -8,8 +8,9 @@ use std::collections::BTreeSet;
 
 use futures::{StreamExt, stream};
 use piecelog_proto::log::locks::{FindLockConflict, Lock, LockKind, LockMode};
-use piecelog_proto::namespace::{ChangeNamespace, NamespaceChange, WRITER_LOCK_RANGE};
-use piecelog_proto::path::{StorePath, is_temporary_name};
+use piecelog_proto::namespace::{
+    ChangeNamespace, EntryKey, Location, NamespaceChange, WRITER_LOCK_RANGE,
+};
 use piecelog_proto::{FileKey, LeaseId, RpcError};
 
 use super::RootService;
@@ -36,10 +37,8 @@ impl RootService {
                 tokio::time::sleep(timeout / TICKS_PER_SCAN).await;
             }
             let Ok(tree) = self.read_namespace(|namespace| namespace.tree.clone()) else { return };
-            let find_files = move || tree.find_files(is_temporary_name);
-            let files = self.context.environment.run_blocking(find_files).await;
-            let checks = stream::iter(files)
-                .map(|(file, path)| self.check_file(file, path, unlocked_files.contains(&file)));
+            let checks = stream::iter(tree.list_temporary_files())
+                .map(|(file, entry)| self.check_file(file, entry, unlocked_files.contains(&file)));
             let results: Vec<_> = checks.buffer_unordered(MAX_CONCURRENT_CHECKS).collect().await;
             unlocked_files = results.into_iter().flatten().collect();
         }
@@ -49,24 +48,28 @@ impl RootService {
     async fn check_file(
         &self,
         file: FileKey,
-        path: StorePath,
+        entry: EntryKey,
         was_unlocked: bool,
     ) -> Option<FileKey> {
         let query = FindLockConflict { file, lease: LeaseId(0), lock: QUERY_LOCK };
         let Ok(None) = self.context.call_group(file.group, &query).await else { return None };
         if was_unlocked {
-            let error = self.remove_path(path.clone()).await.err();
-            tracing::info!(path = path.as_str(), ?error, "removing an abandoned temporary file");
+            let error = self.remove_entry(&entry).await.err();
+            tracing::info!(?entry, ?error, "removing an abandoned temporary file");
         }
         Some(file)
     }
 
-    async fn remove_path(&self, path: StorePath) -> Result<(), RpcError> {
+    async fn remove_entry(&self, entry: &EntryKey) -> Result<(), RpcError> {
+        let location = Location::from_name(entry.directory, &entry.name)?;
         let request = ChangeNamespace {
             request_id: self.context.environment.generate_random().into(),
-            known_revision: self.read_namespace(|namespace| namespace.results.get_revision())?,
-            change: NamespaceChange::Remove { path },
+            known_result_count: self
+                .read_namespace(|namespace| namespace.results.get_total_count())?,
+            change: NamespaceChange::Remove { location },
+            options: Default::default(),
+            leases: Vec::new(),
         };
-        self.propose_change(request, Default::default()).await.map(drop)
+        self.propose_change(request).await.map(drop)
     }
 }

@@ -15,11 +15,11 @@ use rustc_hash::FxHashMap;
 use tokio::sync::watch;
 use tokio::time::Instant;
 
-use crate::ConnectionPool;
 use crate::handshake::HandshakeError;
 use crate::moved_nodes::MovedNodes;
 use crate::relay::detour::Detours;
 use crate::relay::route::ChosenRelays;
+use crate::{ConnectionPool, SeenRevisions};
 
 /// The delay after which the second seed is asked too, and after which a seed is asked again.
 const SEED_DELAY: Duration = Duration::from_millis(50);
@@ -39,7 +39,7 @@ pub fn compute_lowering_delay(old_timeout: Duration) -> Duration {
 
 /// Clones share their state.
 #[derive(Clone)]
-pub struct ClusterRouter(Arc<Shared>);
+pub struct ClusterRouter(Arc<Shared>, Arc<SeenRevisions>);
 
 struct Shared {
     pool: ConnectionPool,
@@ -59,7 +59,7 @@ struct Shared {
 impl ClusterRouter {
     /// Starts with the empty map. A client then calls [`Self::fetch_first_map`].
     pub fn new(pool: ConnectionPool) -> Self {
-        Self(Arc::new(Shared {
+        let shared = Shared {
             pool,
             map: watch::Sender::default(),
             moved_nodes: MovedNodes::default(),
@@ -70,7 +70,14 @@ impl ClusterRouter {
             last_refresh_time: Mutex::default(),
             last_poll_time: Mutex::new(Instant::now()),
             replaced_lease_timeout: Mutex::default(),
-        }))
+        };
+        Self(Arc::new(shared), Arc::default())
+    }
+
+    /// Returns a clone that starts with its own, empty [`SeenRevisions`].
+    #[must_use]
+    pub fn clone_without_revisions(&self) -> Self {
+        Self(self.0.clone(), Arc::default())
     }
 
     pub fn pool(&self) -> &ConnectionPool {
@@ -151,6 +158,10 @@ impl ClusterRouter {
     /// Returns the member of `group` that answered last.
     pub fn get_presumed_leader(&self, group: GroupId) -> Option<NodeId> {
         self.0.leaders.read().get(&group).copied()
+    }
+
+    pub fn seen_revisions(&self) -> &SeenRevisions {
+        &self.1
     }
 
     pub(crate) fn chosen_relays(&self) -> &ChosenRelays {

@@ -113,10 +113,18 @@ impl Connection {
         deadline: Instant,
     ) -> Call<R> {
         let (sender, response) = oneshot::channel();
-        let header = FrameHeader { method: R::METHOD, call_id, recipient };
+        let header = FrameHeader { method: R::METHOD, call_id, recipient, revision: 0 };
         let refusal = self.send_request(header, request, payload, Some(sender)).err();
         let timeout = Box::pin(tokio::time::sleep_until(deadline));
-        Call { connection: self, call_id, refusal, response, timeout, request_type: PhantomData }
+        Call {
+            connection: self,
+            call_id,
+            refusal,
+            response,
+            revision: 0,
+            timeout,
+            request_type: PhantomData,
+        }
     }
 
     pub(crate) fn send_request(
@@ -280,6 +288,7 @@ pub struct Call<R> {
     call_id: u64,
     refusal: Option<RpcError>,
     response: oneshot::Receiver<Response>,
+    revision: u64,
     timeout: Pin<Box<Sleep>>,
     request_type: PhantomData<fn(R)>,
 }
@@ -288,6 +297,11 @@ impl<R: Request> Call<R> {
     /// Cancels the call. Returns true if the request was never sent, and now never will be.
     pub fn withdraw(self) -> bool {
         self.refusal.is_some() || self.connection.queue.withdraw_frame(self.call_id)
+    }
+
+    /// Returns the revision that the response has carried, or 0.
+    pub(crate) fn get_revision(&self) -> u64 {
+        self.revision
     }
 
     fn decode_response(&self, frame: InboundFrame) -> Result<(R::Response, Bytes), RpcError> {
@@ -311,6 +325,7 @@ impl<R: Request> Future for Call<R> {
         }
         if let Poll::Ready(response) = self.response.poll_unpin(context) {
             let frame = response.expect("the connection keeps the sender until it responds")?;
+            self.revision = frame.header.revision;
             return Poll::Ready(self.decode_response(frame));
         }
         ready!(self.timeout.poll_unpin(context));

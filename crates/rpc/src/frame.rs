@@ -7,7 +7,7 @@
 //! | 4 | payload length |
 //! | 2 | method; 0 in handshakes, keepalives and responses |
 //! | 8 | call ID; 0 if no response is expected |
-//! | 8 | node ID of the recipient; 0 if any node may answer |
+//! | 8 | in a request, the node ID of the recipient, or 0 for any node; in a response, a revision or 0 |
 //!
 //! The body (a tagged message) and the payload (bulk data with its own checksums) follow.
 
@@ -64,6 +64,8 @@ pub(crate) struct FrameHeader {
     pub(crate) method: u16,
     pub(crate) call_id: u64,
     pub(crate) recipient: Option<NodeId>,
+    /// In a response of a Raft group, its revision. See [`crate::SeenRevisions`].
+    pub(crate) revision: u64,
 }
 
 pub(crate) struct OutboundFrame {
@@ -104,7 +106,7 @@ impl OutboundFrame {
         fields.put_u32_le(payload_length as u32);
         fields.put_u16_le(header.method);
         fields.put_u64_le(header.call_id);
-        fields.put_u64_le(header.recipient.unwrap_or_default().0);
+        fields.put_u64_le(header.recipient.map_or(header.revision, |node| node.0));
         let checksum = compute_checksum(&buffer[CHECKSUM_BYTES..]);
         buffer[..CHECKSUM_BYTES].copy_from_slice(&checksum.to_le_bytes());
         let length = buffer.len() + payload_length;
@@ -132,16 +134,15 @@ struct ReceivedHeader {
 impl ReceivedHeader {
     fn decode(bytes: &[u8; HEADER_BYTES]) -> Self {
         let mut fields = &bytes[..];
-        Self {
-            checksum: fields.get_u32_le(),
-            body_length: fields.get_u32_le() as usize,
-            payload_length: fields.get_u32_le() as usize,
-            header: FrameHeader {
-                method: fields.get_u16_le(),
-                call_id: fields.get_u64_le(),
-                recipient: Some(NodeId(fields.get_u64_le())).filter(|node| node.0 != 0),
-            },
-        }
+        let (checksum, body_length) = (fields.get_u32_le(), fields.get_u32_le() as usize);
+        let payload_length = fields.get_u32_le() as usize;
+        let (method, call_id) = (fields.get_u16_le(), fields.get_u64_le());
+        let (recipient, revision) = match fields.get_u64_le() {
+            revision if method == KEEPALIVE_METHOD => (None, revision),
+            node => (Some(NodeId(node)).filter(|node| node.0 != 0), 0),
+        };
+        let header = FrameHeader { method, call_id, recipient, revision };
+        Self { checksum, body_length, payload_length, header }
     }
 }
 

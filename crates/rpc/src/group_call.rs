@@ -332,6 +332,8 @@ impl<R: Request> GroupCall<'_, R> {
             poll_first_ready(self.attempts.iter_mut().map(|(_, call)| call).enumerate(), context)
         })
         .await;
-        (self.attempts.remove(index).0, result.map(|(response, _)| response))
+        let (route, call) = self.attempts.remove(index);
+        self.router.seen_revisions().record_revision(self.group, call.get_revision());
+        (route, result.map(|(response, _)| response))
     }
 }

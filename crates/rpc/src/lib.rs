@@ -21,6 +21,7 @@ mod private_toml;
 mod relay;
 mod responder;
 mod router;
+mod seen_revisions;
 mod send_queue;
 mod server;
 mod shared_stream;
@@ -42,5 +43,6 @@ pub use private_toml::{
 pub use relay::register_relay;
 pub use responder::Responder;
 pub use router::Router;
+pub use seen_revisions::SeenRevisions;
 pub use server::{Server, ServerIdentity, ServerOptions};
 pub use statistics::RequestStatistics;

@@ -136,7 +136,8 @@ impl ConnectionPool {
         payload: impl Into<Payload>,
     ) -> Result<(), RpcError> {
         let (connection, _) = self.acquire_connection(&endpoint.address);
-        let header = FrameHeader { method: R::METHOD, call_id: 0, recipient: endpoint.node };
+        let header =
+            FrameHeader { method: R::METHOD, call_id: 0, recipient: endpoint.node, revision: 0 };
         connection.send_request(header, request, payload.into(), None)
     }
 

@@ -22,9 +22,7 @@ use parking_lot::Mutex;
 use piecelog_proto::log::{
     AcquirePin, CloseLease, CommitRequest, GetFileStatus, OpenLease, RenewLease,
 };
-use piecelog_proto::namespace::{
-    LookupChild, LookupDetails, LookupInode, LookupPath, LookupStalePath,
-};
+use piecelog_proto::namespace::Lookup;
 use piecelog_proto::publication::MAX_POLL_TIMEOUT;
 use piecelog_proto::storage::GetStorageStatus;
 use piecelog_proto::{NodeId, Request, RpcError};
@@ -32,7 +30,7 @@ use piecelog_runtime::Task;
 use tokio::sync::{Semaphore, mpsc};
 use tokio::time::Instant;
 
-use crate::{ClusterRouter, Payload, Responder, Router};
+use crate::{Call, ClusterRouter, Payload, Responder, Router};
 
 /// Requests accumulate while this many batches to their recipient are unanswered.
 const MAX_OPEN_BATCH_COUNT: usize = 2;
@@ -65,11 +63,7 @@ macro_rules! define_relayed_requests {
 }
 
 define_relayed_requests!(
-    LookupPath,
-    LookupStalePath,
-    LookupInode,
-    LookupChild,
-    LookupDetails,
+    Lookup,
     GetFileStatus,
     OpenLease,
     RenewLease,
@@ -106,15 +100,11 @@ impl Relay {
             };
             let deadline = Instant::now() + MAX_POLL_TIMEOUT + FORWARD_TIMEOUT;
             let call = pool.call_with_payload(&endpoint, &request, Payload::default(), deadline);
-            let forward_response = async move {
-                responder.respond(call.await.and_then(|(response, payload)| {
-                    let describe_error =
-                        || RpcError::Interrupted("a relay forwards no payload".into());
-                    payload.is_empty().then_some(response).ok_or_else(describe_error)
-                }));
+            let forwarding = async move {
+                forward_response(call, responder).await;
                 drop(permit);
             };
-            return pool.environment().spawn(forward_response).detach();
+            return pool.environment().spawn(forwarding).detach();
         }
         let mut queues = self.queues.lock();
         if !queues.contains_key(&recipient) {
@@ -126,11 +116,21 @@ impl Relay {
             return responder.respond(Err(RpcError::Overloaded));
         };
         permit.send(Box::pin(async move {
-            let call = pool.call(&endpoint, &request, Instant::now() + FORWARD_TIMEOUT);
+            let deadline = Instant::now() + FORWARD_TIMEOUT;
+            let call = pool.call_with_payload(&endpoint, &request, Payload::default(), deadline);
             drop(request);
-            responder.respond(call.await);
+            forward_response(call, responder).await;
         }));
     }
+}
+
+async fn forward_response<R: Request>(mut call: Call<R>, mut responder: Responder<R>) {
+    let result = (&mut call).await.and_then(|(response, payload)| {
+        let describe_error = || RpcError::Interrupted("a relay forwards no payload".into());
+        payload.is_empty().then_some(response).ok_or_else(describe_error)
+    });
+    responder.set_revision(call.get_revision());
+    responder.respond(result);
 }
 
 /// The requests of a batch are queued within one poll, so the connection writes them together.

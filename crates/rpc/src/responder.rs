@@ -1,6 +1,7 @@
 //! The means to answer one request, from any task.
 
 use std::marker::PhantomData;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
 
 use piecelog_proto::{Request, RpcError};
@@ -15,12 +16,14 @@ use crate::{Payload, Peer};
 pub struct Responder<R> {
     channel: ResponseChannel,
     timer: Option<RequestTimer>,
+    revision: u64,
+    revision_source: Option<Arc<AtomicU64>>,
     request_type: PhantomData<fn(R)>,
 }
 
 impl<R: Request> Responder<R> {
     pub(crate) fn new(channel: ResponseChannel, timer: Option<RequestTimer>) -> Self {
-        Self { channel, timer, request_type: PhantomData }
+        Self { channel, timer, revision: 0, revision_source: None, request_type: PhantomData }
     }
 
     /// For a relayed request this is the relay, so it must not decide what a client may do.
@@ -33,20 +36,36 @@ impl<R: Request> Responder<R> {
         self.channel.queue.strong_count() == 0
     }
 
+    /// Sets the revision that the response carries. See [`crate::SeenRevisions`].
+    pub fn set_revision(&mut self, revision: u64) {
+        self.revision = revision;
+    }
+
+    /// Like [`Self::set_revision`], with the value that `source` has at the time of the response.
+    pub fn set_revision_source(&mut self, source: Arc<AtomicU64>) {
+        self.revision_source = Some(source);
+    }
+
     /// Queues the response without blocking.
     pub fn respond(mut self, result: Result<R::Response, RpcError>) {
         match result {
             Ok(response) => self.respond_with_payload(response, Payload::default()),
             Err(error) => {
                 self.stop_timer(true);
-                self.channel.reject_request(error);
+                let revision = self.get_revision();
+                self.channel.send_result(Err::<(), _>(error), Payload::default(), revision);
             }
         }
     }
 
     pub fn respond_with_payload(mut self, response: R::Response, payload: impl Into<Payload>) {
         self.stop_timer(false);
-        self.channel.send_result(Ok(response), payload.into());
+        let revision = self.get_revision();
+        self.channel.send_result(Ok(response), payload.into(), revision);
+    }
+
+    fn get_revision(&self) -> u64 {
+        self.revision_source.as_ref().map_or(self.revision, |source| source.load(Ordering::Relaxed))
     }
 
     fn stop_timer(&mut self, is_error: bool) {
@@ -71,14 +90,19 @@ impl ResponseChannel {
     }
 
     fn send_error(&mut self, error: RpcError) {
-        self.send_result(Err::<(), _>(error), Payload::default());
+        self.send_result(Err::<(), _>(error), Payload::default(), 0);
     }
 
-    fn send_result(&mut self, result: Result<impl Serialize, RpcError>, payload: Payload) {
+    fn send_result(
+        &mut self,
+        result: Result<impl Serialize, RpcError>,
+        payload: Payload,
+        revision: u64,
+    ) {
         if self.call_id != 0
             && let Some(queue) = self.queue.upgrade()
         {
-            let header = FrameHeader { call_id: self.call_id, ..FrameHeader::default() };
+            let header = FrameHeader { call_id: self.call_id, revision, ..FrameHeader::default() };
             match OutboundFrame::encode(header, &result, payload) {
                 Ok(frame) => queue.push_frame(frame),
                 Err(error) => self.send_error(RpcError::Interrupted(error.message)),

@@ -242,8 +242,7 @@ impl ReplicaManager {
     }
 
     async fn open_log_replica(&self, group: GroupId, origin: GroupOrigin) -> io::Result<Vec<Task>> {
-        let options = self.options.history.clone();
-        let create_state = move || LogMachine::new(group, options.clone());
+        let create_state = LogMachine::create_factory(group, self.options.history.clone());
         let replica = self.host.open_group(group, origin, create_state).await?;
         self.log_replicas.lock().insert(group, replica.clone());
         self.log_service.attach_replica(group, replica.clone());

@@ -3,21 +3,21 @@
 use std::collections::BTreeSet;
 
 use futures::future::try_join_all;
-use piecelog_client::{Client, EntryKind, ErrorKind, FileKey, Result};
+use piecelog_client::{Client, ErrorKind, FileKey, Result};
 use piecelog_proto::file_listing::{ListFiles, ListStoredFiles};
 use piecelog_proto::path::StorePath;
 use piecelog_proto::{FileId, GroupId};
 use tokio::time::Instant;
 
 /// Returns the files at or below `path`. For the root directory, it also returns the files that
-/// have lost their path, but that a pin or an open descriptor keeps. That needs format version 3.
+/// have lost their path, but that a pin or an open descriptor keeps.
 pub async fn list_retained_files(
     client: &Client,
     path: &str,
 ) -> Result<(Vec<(String, FileKey)>, BTreeSet<FileKey>)> {
     let (map, mut removed_files) = (client.router().get_map(), BTreeSet::new());
     // This listing comes first, so that a file that is created in between is not in it.
-    if map.has_format_version(3) && StorePath::parse(path)?.components().next().is_none() {
+    if StorePath::parse(path)?.components().next().is_none() {
         let groups = map.list_log_groups().filter(|&group| !map.is_group_lost(group));
         let listings = Vec::from_iter(groups.map(|group| list_stored_files(client, group)));
         removed_files.extend(try_join_all(listings).await?.into_iter().flatten());
@@ -40,9 +40,6 @@ async fn list_stored_files(client: &Client, group: GroupId) -> Result<Vec<FileKe
 }
 
 async fn list_files(client: &Client, path: &str) -> Result<Vec<(String, FileKey)>> {
-    if !client.router().get_map().has_format_version(3) {
-        return walk_directories(client, path).await;
-    }
     // This refuses a file whose path has a final slash.
     client.lookup(path).await?;
     let (mut request, mut files) =
@@ -58,25 +55,7 @@ async fn list_files(client: &Client, path: &str) -> Result<Vec<(String, FileKey)
     }
 }
 
-/// It may miss the entries that are renamed meanwhile.
-async fn walk_directories(client: &Client, path: &str) -> Result<Vec<(String, FileKey)>> {
-    let mut files = Vec::new();
-    let mut entries = vec![(path.to_owned(), client.lookup(path).await?)];
-    while let Some((path, kind)) = entries.pop() {
-        match kind {
-            EntryKind::File(key) => files.push((path, key)),
-            EntryKind::Directory => {
-                let children = ignore_removal(client.list(&path).await)?.into_iter();
-                let parent = path.trim_end_matches('/');
-                entries
-                    .extend(children.map(|child| (format!("{parent}/{}", child.name), child.kind)));
-            }
-        }
-    }
-    Ok(files)
-}
-
-/// Treats a directory or file that was removed during the check as empty.
+/// Treats a file that was removed during the check as empty.
 pub fn ignore_removal<T: Default>(result: Result<T>) -> Result<T> {
     match result {
         Err(error) if error.kind == ErrorKind::NotFound => Ok(T::default()),

@@ -76,6 +76,7 @@ fn format_row(pin: &PinStatus) -> [String; 5] {
             format!("timed, for {}", humantime::format_duration(Duration::from_secs(seconds)))
         }
     };
-    let path = pin.path.clone().unwrap_or_else(|| "(removed)".to_owned());
+    let placeholder = if pin.path.is_removed { "(removed)" } else { "(unknown)" };
+    let path = pin.path.path.as_deref().unwrap_or(placeholder).to_owned();
     [pin.file_id.to_string(), path, pin.version.to_string(), pin.pin_count.to_string(), holder]
 }

@@ -143,7 +143,11 @@ fn format_totals(status: &ClusterStatus) -> String {
 }
 
 fn format_file_name(file: &FileUsage) -> String {
-    file.path.clone().unwrap_or_else(|| format!("removed file {}", file.file_id))
+    match &file.path.path {
+        Some(path) => path.clone(),
+        None if file.path.is_removed => format!("removed file {}", file.file_id),
+        None => format!("file {} (unknown path)", file.file_id),
+    }
 }
 
 fn format_file_usage(data_usage: &DataUsage) -> String {

@@ -10,6 +10,7 @@ use super::executor::{Executor, InterruptCheck};
 use super::process_local::ProcessLocal;
 use super::{File, Snapshot};
 use crate::config::load_config_again;
+use crate::observed_versions::ObservedVersions;
 use crate::{
     ClientOptions, ClusterAccess, DirectoryEntry, EntryKind, FileKey, FileStatus, Observations,
     Result, VersionSelector, describe_current_process,
@@ -234,11 +235,15 @@ impl Client {
 /// holds it only while it makes its own copy. This polls, because the queue of the lock is inherited too.
 fn clone_inherited_observations(client: &crate::Client) -> Observations {
     const TIMEOUT_MS: usize = 1000;
-    for _ in 0..TIMEOUT_MS {
-        if let Some(observations) = client.session.observations.try_lock() {
-            return observations.clone();
+    let versions = (0..TIMEOUT_MS).find_map(|_| {
+        let versions = client.session.observed_versions.try_lock().map(|guard| guard.clone());
+        if versions.is_none() {
+            std::thread::sleep(std::time::Duration::from_millis(1));
         }
-        std::thread::sleep(std::time::Duration::from_millis(1));
+        versions
+    });
+    Observations {
+        versions: versions.unwrap_or_else(ObservedVersions::new_unknown),
+        revisions: client.router().seen_revisions().list_revisions(),
     }
-    Observations::new_unknown()
 }

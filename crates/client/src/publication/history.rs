@@ -10,7 +10,7 @@ use piecelog_proto::publication::{
 };
 use piecelog_proto::{ByteRange, Result, Version};
 
-use crate::client::{get_file_key, parse_file_path};
+use crate::client::{get_file_key, parse_file_location};
 use crate::read::merge_overlaps;
 use crate::{Client, File};
 
@@ -21,8 +21,7 @@ impl File {
         mut before: Option<Version>,
         max_count: usize,
     ) -> Result<Vec<VersionSummary>> {
-        let (mut summaries, start_time) = (Vec::new(), self.begin_tag_call());
-        let end_version = before;
+        let mut summaries = Vec::new();
         while summaries.len() < max_count {
             let page_limit = MAX_PAGE_ITEMS.min(max_count - summaries.len());
             let request = ListVersions { file: self.key, before, max_count: page_limit as u32 };
@@ -37,24 +36,10 @@ impl File {
         if let Some(newest) = summaries.first() {
             self.session.observe_version(self.key, newest.version);
         }
-        // A listing that is not full has also shown that no lower version is retained.
-        let oldest = summaries.last().filter(|_| summaries.len() == max_count);
-        let start_version = oldest.map_or(Version(0), |summary| summary.version);
-        let end_version = end_version.or(summaries.first().map(|newest| newest.version.next()));
-        if let Some(end_version) = end_version.filter(|_| max_count > 0) {
-            self.session.observations.lock().tags.record_version_listing(
-                self.key.id,
-                start_version..end_version,
-                &summaries,
-                start_time,
-            );
-            self.refresh_version_bound();
-        }
         Ok(summaries)
     }
 
-    /// Returns the commit time of the newest retained version up to `version`. Unlike a listing, it
-    /// observes no tags.
+    /// Returns the commit time of the newest retained version up to `version`.
     pub async fn fetch_commit_unix_ms(&self, version: Version) -> Result<Option<u64>> {
         let request = ListVersions { file: self.key, before: Some(version.next()), max_count: 1 };
         Ok(self.query_log(&request).await?.first().map(|summary| summary.committed_unix_ms))
@@ -77,12 +62,15 @@ impl File {
 
     /// Creates a file whose version 1 has the content of the selected version. No data is copied.
     pub async fn clone_to(&self, target_path: &str, selector: VersionSelector) -> Result<Self> {
-        let target = parse_file_path(target_path)?;
+        let target = parse_file_location(target_path)?;
         let source = self.pin(selector).await?;
-        let change =
-            NamespaceChange::CloneFile { source: self.key, version: source.version(), target };
-        let entry = Client { session: self.session.clone() }.change_namespace(change).await?;
-        let key = get_file_key(target_path, entry)?;
+        let change = NamespaceChange::CloneFile {
+            source: self.key,
+            version: source.version(),
+            target: target.clone(),
+        };
+        let inode = Client { session: self.session.clone() }.change_namespace(change).await?;
+        let key = get_file_key(&target, inode)?;
         self.session.observe_version(key, Version(1));
         Ok(Self::new(self.session.clone(), key, 0))
     }

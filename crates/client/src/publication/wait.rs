@@ -10,7 +10,6 @@ use piecelog_proto::{Result, RpcError, Version, format_error};
 use piecelog_rpc::CallError;
 use tokio::time::Instant;
 
-use crate::observations::TagState;
 use crate::{File, MAX_TIMEOUT};
 
 /// The time that the last poll of a wait gets for its response, including a leader failover.
@@ -64,7 +63,6 @@ impl File {
         let poll_timeout = session.get_poll_timeout();
         let mut request = WaitForVersion { file: self.key, selector, min_version, poll_timeout };
         loop {
-            let start_time = self.begin_tag_call();
             request.poll_timeout = poll_timeout.min(end_time - Instant::now());
             let deadline = (session.compute_deadline() + poll_timeout)
                 .min(end_time.max(Instant::now()) + RESPONSE_ALLOWANCE);
@@ -74,13 +72,9 @@ impl File {
             }
             if let Some(reached) = result? {
                 session.observe_version(self.key, reached.status.version);
-                self.observe_selection(&request.selector, Ok(reached.version), start_time);
                 return Ok(reached);
             }
             if Instant::now() >= end_time {
-                if let (VersionSelector::Tag(name), Version(0)) = (&request.selector, min_version) {
-                    self.observe_tag(name, TagState::Absent, start_time);
-                }
                 let subject = describe_selector(&request.selector);
                 return Err(format_error!(
                     WaitTimeout,

@@ -17,11 +17,8 @@ const OPTIONAL_PIN_TIMEOUT: Duration = Duration::from_secs(1);
 impl File {
     /// Returns a snapshot whose version stays readable until the snapshot is dropped.
     pub async fn pin(&self, selector: VersionSelector) -> Result<Snapshot> {
-        let start_time = self.begin_tag_call();
-        let result = self.acquire_pin(selector.clone()).await;
-        let version = result.as_ref().map(|(pinned, _)| pinned.version);
-        self.observe_selection(&selector, version, start_time);
-        let (PinnedVersion { version, size, .. }, pin) = result?;
+        let (PinnedVersion { version, size, .. }, pin) = self.acquire_pin(selector).await?;
+        self.session.observe_version(self.key, version);
         let snapshot = Snapshot::new(self.clone(), version, size);
         snapshot.start_pin_task(Some(pin));
         Ok(snapshot)
@@ -31,11 +28,8 @@ impl File {
     /// client has ended or the file has been removed.
     pub async fn pin_for(&self, selector: VersionSelector, duration: Duration) -> Result<Snapshot> {
         let request = AddTimedPin { file: self.key, selector, duration };
-        let start_time = self.begin_tag_call();
-        let result = self.session.query_group(self.key.group, &request).await;
-        let version = result.as_ref().map(|pinned| pinned.version);
-        self.observe_selection(&request.selector, version, start_time);
-        let pinned = result?;
+        let pinned = self.session.query_group(self.key.group, &request).await?;
+        self.session.observe_version(self.key, pinned.version);
         Ok(Snapshot::new(self.clone(), pinned.version, pinned.size))
     }
 

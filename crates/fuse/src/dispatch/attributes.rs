@@ -65,8 +65,8 @@ impl Dispatcher {
                 self.kernel.cache.set_exact_size(key, number, status).await?;
             }
         } else {
-            node = self.namespace.confirm_path(number).await?;
-            self.kernel.nodes.lock().get_node(number)?.record_entry(&node);
+            node.entry = self.namespace.fetch_inode(number).await?;
+            self.kernel.nodes.lock().get_node(number)?.record_inode(node.entry);
         }
         self.kernel.nodes.lock().get_node(number)?.reported_status = Some(status);
         let ttl = if is_cacheable { SNAPSHOT_ATTRIBUTE_TTL } else { Duration::ZERO };
@@ -91,9 +91,6 @@ impl Dispatcher {
             group_id: changes.gid.unwrap_or(old_owner.group_id),
         })
         .filter(|&owner| owner != old_owner);
-        if owner.is_some() && !self.namespace.has_inode_details() {
-            return Err(Errno::EPERM);
-        }
         if let Some(size) = changes.size {
             let caller = self.kernel.identify_caller(thread_id, number);
             self.truncate_file(caller, user_id, number, handle, size).await?;

@@ -163,7 +163,7 @@ impl AsyncFilesystem for Dispatcher {
         creator: Owner,
         _: &[SecurityContext<'_>],
     ) -> Result<EntryResponse> {
-        let path = self.namespace.build_path(parent, name)?;
+        let path = self.namespace.locate_child(parent, name)?;
         let directory = self.kernel.get_node(parent)?;
         self.namespace.create_directory(&directory, path, mode, creator).await
     }
@@ -187,7 +187,7 @@ impl AsyncFilesystem for Dispatcher {
         self.files.held_files.require_capacity()?;
         let deadline = Instant::now() + self.client.options().timeout;
         let (node, flags, open) = loop {
-            let (path, mut flags) = (self.namespace.build_path(parent, name)?, flags);
+            let (path, mut flags) = (self.namespace.locate_child(parent, name)?, flags);
             self.namespace.link_backup(context.pid(), context.uid(), &path).await?;
             let directory = self.kernel.get_node(parent)?;
             let (mut node, is_new) =
@@ -195,7 +195,7 @@ impl AsyncFilesystem for Dispatcher {
             if is_new {
                 // Others may have written to the file since its creation.
                 flags.0 &= !libc::O_TRUNC;
-            } else if self.namespace.has_inode_details() {
+            } else {
                 let caller = namespace::Owner { user_id: creator.uid, group_id: creator.gid };
                 require_open_permission(
                     context.pid(),
@@ -222,22 +222,20 @@ impl AsyncFilesystem for Dispatcher {
     }
 
     async fn unlink(&self, context: &RequestContext, parent: INodeNo, name: &OsStr) -> Result<()> {
-        let child = self.namespace.build_path(parent, name)?;
-        let (path, tagged_file) =
-            (child.path.clone(), self.namespace.hold_tagged_file(&child.path).await?);
+        let child = self.namespace.locate_child(parent, name)?;
+        let (key, tagged_file) =
+            (child.key.clone(), self.namespace.hold_tagged_file(&child).await?);
         self.namespace.remove_path(context.uid(), child, ExpectedEntry::AnyFile).await?;
         if let Some(file) = tagged_file {
-            self.namespace.removed_files.insert_file(context.pid(), path, file);
+            self.namespace.removed_files.insert_file(context.pid(), key, file);
         }
         Ok(())
     }
 
     async fn rmdir(&self, context: &RequestContext, parent: INodeNo, name: &OsStr) -> Result<()> {
-        let child = self.namespace.build_path(parent, name)?;
-        let expected = self
-            .namespace
-            .directory_lookups
-            .find_expected_entry(context.pid(), child.path.as_str());
+        let child = self.namespace.locate_child(parent, name)?;
+        let expected =
+            self.namespace.directory_lookups.find_expected_entry(context.pid(), &child.key);
         self.namespace.remove_path(context.uid(), child, expected).await
     }
 
@@ -251,8 +249,8 @@ impl AsyncFilesystem for Dispatcher {
         flags: RenameFlags,
         _: Option<Owner>,
     ) -> Result<()> {
-        let source = self.namespace.build_path(parent, name)?;
-        let target = self.namespace.build_path(new_parent, new_name)?;
+        let source = self.namespace.locate_child(parent, name)?;
+        let target = self.namespace.locate_child(new_parent, new_name)?;
         self.namespace.rename_path(context.uid(), source, target, flags).await
     }
 

@@ -47,8 +47,8 @@ pub(crate) fn build_attributes(node: &Node, status: VersionStatus) -> FileAttr {
         ModificationTime::from_unix_ms(status.commit_unix_ms).unix_ns
     });
     let changed_unix_ms = match node.entry.kind {
-        EntryKind::File(_) => node.details.changed_unix_ms.max(Some(status.commit_unix_ms)),
-        EntryKind::Directory => node.details.changed_unix_ms,
+        EntryKind::File(_) => node.entry.changed_unix_ms.max(Some(status.commit_unix_ms)),
+        EntryKind::Directory => node.entry.changed_unix_ms,
     };
     let changed = changed_unix_ms.map_or(modified, ModificationTime::from_unix_ms);
     let owner = node.get_owner();
@@ -62,7 +62,7 @@ pub(crate) fn build_attributes(node: &Node, status: VersionStatus) -> FileAttr {
         crtime: time,
         kind,
         perm: node.entry.mode,
-        nlink: (!node.is_unlinked).into(),
+        nlink: node.entry.link_count,
         uid: owner.user_id,
         gid: owner.group_id,
         rdev: 0,
@@ -83,6 +83,6 @@ pub(crate) fn get_default_owner() -> Owner {
 
 impl Node {
     pub(crate) fn get_owner(&self) -> Owner {
-        self.details.owner.unwrap_or_else(get_default_owner)
+        self.entry.owner.unwrap_or_else(get_default_owner)
     }
 }

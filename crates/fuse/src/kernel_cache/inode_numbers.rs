@@ -9,7 +9,7 @@
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 
 use fuser::INodeNo;
-use piecelog_client::{EntryKind, FileKey, Version, VersionSelector};
+use piecelog_client::{EntryKind, FileKey, InodeId, Version, VersionSelector};
 
 use crate::kernel_cache::nodes::Node;
 
@@ -22,15 +22,15 @@ pub(crate) fn get_file_number(key: FileKey) -> INodeNo {
     INodeNo(key.id.0 + 1)
 }
 
-pub(crate) fn get_directory_number(directory_id: u64) -> INodeNo {
-    INodeNo(DIRECTORY_PREFIX | directory_id)
+pub(crate) fn get_directory_number(directory: InodeId) -> INodeNo {
+    INodeNo(DIRECTORY_PREFIX | directory.0)
 }
 
 impl Node {
     /// Returns the `st_ino` of the node while it shows `version`.
     pub(crate) fn compute_inode_number(&self, version: Version) -> INodeNo {
         let EntryKind::File(key) = self.entry.kind else {
-            return get_directory_number(self.directory_id.unwrap_or_default());
+            return get_directory_number(self.entry.id);
         };
         let hasher = BuildHasherDefault::<DefaultHasher>::new();
         let hash = match (&self.selector, self.find_first_open()) {

@@ -8,12 +8,10 @@ use std::any::Any;
 use std::sync::{Arc, Weak};
 
 use fuser::{Errno, INodeNo};
-use piecelog_client::{EntryKind, FileKey, VersionSelector};
-use piecelog_proto::namespace::{Entry, ExpectedEntry, Inode, InodeDetails, Precondition};
-use piecelog_proto::path::StorePath;
+use piecelog_client::{EntryKey, FileKey, Inode, InodeId, VersionSelector};
 use rustc_hash::FxHashMap;
 
-use crate::error::{Result, convert_error};
+use crate::error::Result;
 use crate::kernel_cache::attributes::VersionStatus;
 
 /// What this layer needs of an open file.
@@ -23,14 +21,9 @@ pub(crate) trait NodeOpen: Any + Send + Sync {
 
 #[derive(Clone)]
 pub(crate) struct Node {
-    /// The path as far as this mount knows, without a selector.
-    pub(crate) path: String,
-    pub(crate) entry: Entry,
-    pub(crate) details: InodeDetails,
-    pub(crate) is_unlinked: bool,
-    /// Requests name a directory by its path, which another directory may have taken. The node
-    /// that `mkdir` returns has no ID, and the kernel replaces it with a lookup before any use.
-    pub(crate) directory_id: Option<u64>,
+    /// The directory entry by which the kernel knows the node, without a selector.
+    pub(crate) key: EntryKey,
+    pub(crate) entry: Inode,
     /// Present for the read-only names `NAME@SELECTOR` and `NAME@`. The latter has `Latest`.
     pub(crate) selector: Option<VersionSelector>,
     /// Whether the node of a tag has the `st_ino` of its version instead of that of the tag.
@@ -55,13 +48,10 @@ pub(crate) struct Node {
 }
 
 impl Node {
-    pub(crate) fn new(path: String, entry: Entry) -> Self {
+    pub(crate) fn new(key: EntryKey, entry: Inode) -> Self {
         Self {
-            path,
+            key,
             entry,
-            details: InodeDetails::default(),
-            is_unlinked: false,
-            directory_id: None,
             selector: None,
             needs_version_number: false,
             first_open: None,
@@ -75,9 +65,8 @@ impl Node {
         }
     }
 
-    pub(crate) fn from_inode(path: &str, (inode, details): (Inode, InodeDetails)) -> Self {
-        let directory_id = inode.is_directory().then_some(inode.id);
-        Self { directory_id, details, ..Self::new(path.to_owned(), inode.entry) }
+    pub(crate) fn new_root() -> Self {
+        Self::new(EntryKey::new(InodeId::ROOT, ""), Inode::new_root(0))
     }
 
     pub(crate) fn find_first_open(&self) -> Option<Arc<dyn NodeOpen>> {
@@ -88,8 +77,11 @@ impl Node {
         self.first_open.as_ref().is_some_and(|open| open.strong_count() > 0)
     }
 
-    pub(crate) fn record_entry(&mut self, copy: &Self) {
-        (self.entry, self.details) = (copy.entry, copy.details);
+    /// Has no effect if a concurrent request has recorded a later revision.
+    pub(crate) fn record_inode(&mut self, inode: Inode) {
+        if inode.revision >= self.entry.revision {
+            self.entry = inode;
+        }
     }
 
     /// Takes over what an open has recorded in `copy`, a clone of this node.
@@ -104,32 +96,16 @@ impl Node {
         self.min_sizes.values_mut().for_each(|min_size| *min_size = size.min(*min_size));
     }
 
-    /// Returns the precondition that the node's path still names its file or directory.
-    pub(crate) fn build_precondition(&self) -> Result<Precondition> {
-        let expected = match self.entry.kind {
-            EntryKind::File(key) => ExpectedEntry::File(key),
-            EntryKind::Directory => ExpectedEntry::Directory(self.get_directory_id()?),
-        };
-        Ok(Precondition { path: StorePath::parse(&self.path).map_err(convert_error)?, expected })
-    }
-
-    pub(crate) fn get_directory_id(&self) -> Result<u64> {
-        self.directory_id.ok_or(Errno::ESTALE)
-    }
-
     pub(crate) fn get_file_key(&self) -> Result<FileKey> {
-        match self.entry.kind {
-            EntryKind::File(key) => Ok(key),
-            EntryKind::Directory => Err(Errno::EISDIR),
-        }
+        self.entry.get_file().ok_or(Errno::EISDIR)
     }
 }
 
 pub(crate) struct NodeTable {
     /// Each node, and the number of its lookups that the kernel has not forgotten.
     nodes: FxHashMap<INodeNo, (Node, u64)>,
-    /// The kernel allows only one node per directory. The key is its ID.
-    directories: FxHashMap<u64, INodeNo>,
+    /// The kernel allows only one node per directory.
+    directories: FxHashMap<InodeId, INodeNo>,
     last_number: u64,
 }
 
@@ -137,8 +113,7 @@ impl NodeTable {
     pub(crate) fn new() -> Self {
         let mut table =
             Self { nodes: FxHashMap::default(), directories: FxHashMap::default(), last_number: 0 };
-        let root =
-            table.add_lookup(Node::from_inode("/", (Inode::new_root(0), Default::default())));
+        let root = table.add_lookup(Node::new_root());
         assert_eq!(root, INodeNo::ROOT);
         table
     }
@@ -150,13 +125,13 @@ impl NodeTable {
     pub(crate) fn add_lookup(&mut self, node: Node) -> INodeNo {
         self.last_number += 1;
         let mut number = INodeNo(self.last_number);
-        if let Some(id) = node.directory_id {
-            number = *self.directories.entry(id).or_insert(number);
+        if node.entry.is_directory() {
+            number = *self.directories.entry(node.entry.id).or_insert(number);
         }
-        let path = node.path.clone();
+        let key = node.key.clone();
         let (known, lookup_count) = self.nodes.entry(number).or_insert((node, 0));
         // Another machine may have renamed the directory.
-        known.path = path;
+        known.key = key;
         *lookup_count += 1;
         number
     }
@@ -171,25 +146,14 @@ impl NodeTable {
         let Some((node, lookup_count)) = self.nodes.get_mut(&number) else { return };
         *lookup_count -= count;
         if *lookup_count == 0 {
-            if let Some(id) = node.directory_id {
-                self.directories.remove(&id);
-            }
+            self.directories.remove(&node.entry.id);
             self.nodes.remove(&number);
         }
     }
 
-    pub(crate) fn record_rename(&mut self, source: &str, target: &str) {
-        for (node, _) in self.nodes.values_mut() {
-            apply_rename(&mut node.path, source, target);
+    pub(crate) fn record_rename(&mut self, id: InodeId, target: &EntryKey) {
+        for (node, _) in self.nodes.values_mut().filter(|(node, _)| node.entry.id == id) {
+            node.key = target.clone();
         }
-    }
-}
-
-/// Updates `path` if it is `source` or below it.
-pub(crate) fn apply_rename(path: &mut String, source: &str, target: &str) {
-    if let Some(suffix) = path.strip_prefix(source)
-        && (suffix.is_empty() || suffix.starts_with('/'))
-    {
-        *path = format!("{target}{suffix}");
     }
 }

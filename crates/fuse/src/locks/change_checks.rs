@@ -1,8 +1,8 @@
 //! The locks and fences that a change depends on.
 
 use fuser::Errno;
-use piecelog_client::{EntryKind, ErrorKind, File, FileKey, RequiredLocks};
-use piecelog_proto::path::StorePath;
+use piecelog_client::{ErrorKind, File, FileKey, RequiredLocks};
+use piecelog_proto::namespace::Location;
 
 use crate::error::{Result, convert_error};
 use crate::locks::Locks;
@@ -13,30 +13,30 @@ impl Locks {
         file.require_locks(self.table.list_change_locks(user_id, &[file.key()]))
     }
 
-    /// Returns the locks under which `user_id` moves the entry at `moved_path`, and removes or replaces
-    /// the one at `removed_path`.
+    /// Returns the locks under which `user_id` moves the entry at `moved`, and removes or replaces
+    /// the one at `removed`.
     pub(crate) async fn prepare_name_change(
         &self,
         user_id: Option<u32>,
-        moved_path: Option<&StorePath>,
-        removed_path: &StorePath,
+        moved: Option<&Location>,
+        removed: &Location,
     ) -> Result<RequiredLocks> {
         if self.table.is_empty() {
             return Ok(RequiredLocks::default());
         }
-        let mut keys = Vec::from_iter(self.find_file(removed_path).await?);
+        let mut keys = Vec::from_iter(self.find_file(removed).await?);
         if let Some(&key) = keys.first().filter(|&&key| self.table.has_holders(key)) {
             self.add_removal_marker(key).await?;
         }
-        if let Some(path) = moved_path {
-            keys.extend(self.find_file(path).await?);
+        if let Some(location) = moved {
+            keys.extend(self.find_file(location).await?);
         }
         Ok(self.table.list_change_locks(user_id, &keys))
     }
 
-    async fn find_file(&self, path: &StorePath) -> Result<Option<FileKey>> {
-        match self.client.lookup(path.as_str()).await {
-            Ok(EntryKind::File(key)) => Ok(Some(key)),
+    async fn find_file(&self, location: &Location) -> Result<Option<FileKey>> {
+        match self.client.resolve_location(location, false).await {
+            Ok(resolved) => Ok(resolved.inode.get_file()),
             Err(error) if !matches!(error.kind, ErrorKind::NotFound | ErrorKind::NotADirectory) => {
                 Err(convert_error(error))
             }

@@ -5,13 +5,13 @@ use std::time::Duration;
 
 use fuser::asynchronous::EntryResponse;
 use fuser::{Errno, FileAttr, Generation, INodeNo, Mode, RenameFlags};
-use piecelog_client::{EntryKind, RequiredLocks, VersionSelector, parse_selector};
+use piecelog_client::{
+    EntryKey, EntryKind, Inode, Location, RequiredLocks, VersionSelector, parse_selector,
+};
 use piecelog_proto::limits::MAX_NAME_BYTES;
 use piecelog_proto::namespace::{
-    ChangeOptions, Entry, ExpectedEntry, LookupChild, LookupDetails, NamespaceChange, Owner,
-    Precondition,
+    ChangeOptions, ExpectedEntry, NamespaceChange, Owner, Precondition,
 };
-use piecelog_proto::path::StorePath;
 
 use crate::error::{Result, convert_error, convert_namespace_error};
 use crate::kernel_cache::attributes::{VersionStatus, build_attributes, get_default_owner};
@@ -20,20 +20,21 @@ use crate::namespace::Namespace;
 
 const SETGID_BIT: u16 = libc::S_ISGID as u16;
 
-/// The path of a name in a directory, which is valid only while `parent` holds.
-pub(crate) struct ChildPath {
-    pub(crate) parent: Precondition,
-    pub(crate) path: StorePath,
+/// A name in a directory, whatever the current path of that directory is.
+pub(crate) struct ChildEntry {
+    pub(crate) key: EntryKey,
+    pub(crate) location: Location,
 }
 
 impl Namespace {
-    pub(crate) fn build_path(&self, parent: INodeNo, name: &OsStr) -> Result<ChildPath> {
+    pub(crate) fn locate_child(&self, parent: INodeNo, name: &OsStr) -> Result<ChildEntry> {
         if name.len() > MAX_NAME_BYTES {
             return Err(Errno::ENAMETOOLONG);
         }
-        let parent = self.kernel.get_node(parent)?.build_precondition()?;
-        let path = join_path(parent.path.as_str(), name.to_str().ok_or(Errno::EILSEQ)?);
-        Ok(ChildPath { parent, path: StorePath::parse(&path).map_err(convert_error)? })
+        let (directory, name) =
+            (self.kernel.get_node(parent)?.entry.id, name.to_str().ok_or(Errno::EILSEQ)?);
+        let location = Location::from_name(directory, name).map_err(convert_error)?;
+        Ok(ChildEntry { key: EntryKey::new(directory, name), location })
     }
 
     pub(crate) async fn look_up_name(
@@ -42,9 +43,8 @@ impl Namespace {
         parent: INodeNo,
         name: &OsStr,
     ) -> Result<EntryResponse> {
-        let parent_id = self.kernel.get_node(parent)?.get_directory_id()?;
-        let path = self.build_path(parent, name)?.path;
-        let mut node = self.find_node(parent_id, path.as_str()).await?;
+        let child = self.locate_child(parent, name)?;
+        let mut node = self.find_node(&child).await?;
         loop {
             self.hold_if_retried(&node).await?;
             match self.files.fetch_status(&node).await {
@@ -59,7 +59,7 @@ impl Namespace {
                 }
             }
             let previous_kind = node.entry.kind;
-            node = self.find_node(parent_id, path.as_str()).await?;
+            node = self.find_node(&child).await?;
             if node.entry.kind == previous_kind {
                 return Err(Errno::ENOENT);
             }
@@ -84,41 +84,25 @@ impl Namespace {
     pub(crate) async fn apply_change(
         &self,
         change: NamespaceChange,
-        preconditions: Vec<Precondition>,
-        creation_mode: Option<u16>,
+        options: ChangeOptions,
         locks: &RequiredLocks,
-    ) -> Result<Entry> {
-        let options = ChangeOptions { preconditions, creation_mode };
+    ) -> Result<Inode> {
         let result = self.client.change_namespace_under_locks(change, options, locks).await;
         result.map_err(convert_namespace_error)
-    }
-
-    /// Returns the owner to store for an entry that `creator` adds to the directory `parent`.
-    fn select_owner(&self, parent: &Node, creator: fuser::Owner) -> Option<Owner> {
-        let inherits_group = parent.entry.mode & SETGID_BIT != 0;
-        let group_id = if inherits_group { parent.get_owner().group_id } else { creator.gid };
-        let owner = Owner { user_id: creator.uid, group_id };
-        (owner != get_default_owner() && self.has_inode_details()).then_some(owner)
     }
 
     pub(crate) async fn create_directory(
         &self,
         directory: &Node,
-        ChildPath { parent, path }: ChildPath,
+        ChildEntry { key, location }: ChildEntry,
         mode: Mode,
         creator: fuser::Owner,
     ) -> Result<EntryResponse> {
-        let (name, owner) = (path.to_string(), self.select_owner(directory, creator));
-        let change = match owner {
-            Some(owner) => NamespaceChange::CreateOwned { path, is_directory: true, owner },
-            None => NamespaceChange::CreateDirectory { path, exist_ok: false },
-        };
         let mode = mode.bits() | directory.entry.mode & SETGID_BIT;
+        let change = NamespaceChange::CreateDirectory { location, exist_ok: false };
+        let options = build_creation_options(directory, mode, creator);
         let locks = self.locks.table.list_change_locks(Some(creator.uid), &[]);
-        let entry = self.apply_change(change, vec![parent], Some(mode), &locks).await?;
-        let mut node = Node::new(name, entry);
-        node.details.owner = owner;
-        // A lookup of the ID could fail, although the directory has been created.
+        let node = Node::new(key, self.apply_change(change, options, &locks).await?);
         Ok(self.register_node(node, VersionStatus::default()).1)
     }
 
@@ -126,28 +110,21 @@ impl Namespace {
     pub(crate) async fn create_file(
         &self,
         directory: &Node,
-        ChildPath { parent, path }: ChildPath,
+        child: ChildEntry,
         mode: Mode,
         creator: fuser::Owner,
         exist_ok: bool,
     ) -> Result<(Node, bool)> {
-        let (name, owner) = (path.to_string(), self.select_owner(directory, creator));
-        let change = match owner {
-            Some(owner) => NamespaceChange::CreateOwned { path, is_directory: false, owner },
-            None => NamespaceChange::CreateFile { path, exist_ok: false },
-        };
-        let (mode, locks) =
-            (Some(mode.bits()), self.locks.table.list_change_locks(Some(creator.uid), &[]));
+        let change =
+            NamespaceChange::CreateFile { location: child.location.clone(), exist_ok: false };
+        let options = build_creation_options(directory, mode.bits(), creator);
+        let locks = self.locks.table.list_change_locks(Some(creator.uid), &[]);
         loop {
-            match self.apply_change(change.clone(), vec![parent.clone()], mode, &locks).await {
+            match self.apply_change(change.clone(), options.clone(), &locks).await {
                 Err(Errno::EEXIST) if exist_ok => {}
-                entry => {
-                    let mut node = Node::new(name, entry?);
-                    node.details.owner = owner;
-                    return Ok((node, true));
-                }
+                inode => return Ok((Node::new(child.key, inode?), true)),
             }
-            let node = match self.find_node(directory.get_directory_id()?, &name).await {
+            let node = match self.find_node(&child).await {
                 Err(Errno::ENOENT) | Ok(Node { selector: Some(_), .. }) => continue,
                 node => node?,
             };
@@ -158,60 +135,58 @@ impl Namespace {
     pub(crate) async fn remove_path(
         &self,
         user_id: Option<u32>,
-        ChildPath { parent, path }: ChildPath,
+        ChildEntry { location, .. }: ChildEntry,
         expected: ExpectedEntry,
     ) -> Result<()> {
-        let locks = self.locks.prepare_name_change(user_id, None, &path).await?;
-        let preconditions = vec![parent, Precondition { path: path.clone(), expected }];
-        let change = NamespaceChange::Remove { path };
-        let entry = self.apply_change(change, preconditions, None, &locks).await?;
-        self.files.invalidate_attributes(|node| node.entry.kind == entry.kind);
+        let locks = self.locks.prepare_name_change(user_id, None, &location).await?;
+        let preconditions = vec![Precondition { location: location.clone(), expected }];
+        let change = NamespaceChange::Remove { location };
+        let options = ChangeOptions { preconditions, ..Default::default() };
+        let inode = self.apply_change(change, options, &locks).await?;
+        self.files.invalidate_attributes(|node| node.entry.id == inode.id);
         Ok(())
     }
 
     pub(crate) async fn rename_path(
         &self,
         user_id: Option<u32>,
-        source: ChildPath,
-        target: ChildPath,
+        source: ChildEntry,
+        target: ChildEntry,
         flags: RenameFlags,
     ) -> Result<()> {
         if !RenameFlags::RENAME_NOREPLACE.contains(flags) {
             return Err(Errno::EINVAL);
         }
-        let locks =
-            self.locks.prepare_name_change(user_id, Some(&source.path), &target.path).await?;
+        let locks = self
+            .locks
+            .prepare_name_change(user_id, Some(&source.location), &target.location)
+            .await?;
         let change = NamespaceChange::Rename {
-            source: source.path.clone(),
-            target: target.path.clone(),
+            source: source.location,
+            target: target.location,
             replace: flags.is_empty(),
         };
-        self.apply_change(change, vec![source.parent, target.parent], None, &locks).await?;
-        self.files.invalidate_attributes(|node| node.path == target.path.as_str());
-        self.directory_lookups.record_rename(source.path.as_str(), target.path.as_str());
-        self.kernel.nodes.lock().record_rename(source.path.as_str(), target.path.as_str());
+        let inode = self.apply_change(change, Default::default(), &locks).await?;
+        self.files.invalidate_attributes(|node| node.key == target.key);
+        self.directory_lookups.record_rename(inode.id, &target.key);
+        self.kernel.nodes.lock().record_rename(inode.id, &target.key);
         Ok(())
     }
 
-    /// Resolves `PATH` or, if that does not exist, `PATH@SELECTOR`. It names the parent by ID,
-    /// because the kernel does not repeat a `mkdir` whose lookup fails with `ESTALE`.
-    async fn find_node(&self, parent_id: u64, path: &str) -> Result<Node> {
-        let name_start = path.rfind('/').map_or(0, |index| index + 1);
-        let look_up_child = |path: &str| {
-            let request = LookupChild { directory_id: parent_id, name: path[name_start..].into() };
-            self.look_up_details(LookupDetails::Child(request))
-        };
-        match look_up_child(path).await {
+    /// Resolves `NAME` or, if that does not exist, `NAME@SELECTOR`.
+    async fn find_node(&self, ChildEntry { key, location }: &ChildEntry) -> Result<Node> {
+        match self.look_up(location).await {
             Err(Errno::ENOENT) => {}
-            result => return Ok(Node::from_inode(path, result?)),
+            result => return Ok(Node::new(key.clone(), result?.inode)),
         }
-        let (path, selector) =
-            path.rsplit_once('@').filter(|(_, text)| !text.contains('/')).ok_or(Errno::ENOENT)?;
+        let (name, selector) = key.name.rsplit_once('@').ok_or(Errno::ENOENT)?;
         let selector = match selector {
             "" => Some(VersionSelector::Latest),
             text => Some(parse_selector(text).map_err(|_| Errno::ENOENT)?),
         };
-        let node = Node::from_inode(path, look_up_child(path).await?);
+        let location = Location::from_name(key.directory, name).map_err(|_| Errno::ENOENT)?;
+        let node =
+            Node::new(EntryKey::new(key.directory, name), self.look_up(&location).await?.inode);
         match node.entry.kind {
             EntryKind::File(_) => Ok(Node { selector, ..node }),
             EntryKind::Directory => Err(Errno::ENOENT),
@@ -219,6 +194,11 @@ impl Namespace {
     }
 }
 
-fn join_path(directory: &str, name: &str) -> String {
-    format!("{}/{name}", directory.trim_end_matches('/'))
+/// Returns the mode and the owner to store for an inode that `creator` adds to the directory `parent`.
+fn build_creation_options(parent: &Node, mode: u16, creator: fuser::Owner) -> ChangeOptions {
+    let inherits_group = parent.entry.mode & SETGID_BIT != 0;
+    let group_id = if inherits_group { parent.get_owner().group_id } else { creator.gid };
+    let owner = Owner { user_id: creator.uid, group_id };
+    let creation_owner = (owner != get_default_owner()).then_some(owner);
+    ChangeOptions { creation_mode: Some(mode), creation_owner, ..Default::default() }
 }

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use fuser::Errno;
 use parking_lot::Mutex;
-use piecelog_client::EntryKind;
+use piecelog_client::{EntryKey, EntryKind};
 use rustc_hash::FxHashMap;
 
 use crate::error::Result;
@@ -17,9 +17,9 @@ use crate::namespace::Namespace;
 /// The time that the kernel gets for its next request of the same system call.
 const RETRY_TIMEOUT: Duration = Duration::from_secs(10);
 
-/// The paths for which a lookup was requested, and the time of the last such request.
+/// The entries for which a lookup was requested, and the time of the last such request.
 #[derive(Default)]
-pub(crate) struct RetriedPaths(Mutex<FxHashMap<String, Instant>>);
+pub(crate) struct RetriedPaths(Mutex<FxHashMap<EntryKey, Instant>>);
 
 impl Namespace {
     /// Converts the error of a request for `node`, so that the kernel retries if its file is gone.
@@ -29,12 +29,12 @@ impl Namespace {
         }
         let mut paths = self.retried_paths.0.lock();
         paths.retain(|_, time| time.elapsed() < RETRY_TIMEOUT);
-        paths.insert(node.path.clone(), Instant::now());
+        paths.insert(node.key.clone(), Instant::now());
         Errno::ESTALE
     }
 
     pub(crate) async fn hold_if_retried(&self, node: &Node) -> Result<()> {
-        let request_time = self.retried_paths.0.lock().get(&node.path).copied();
+        let request_time = self.retried_paths.0.lock().get(&node.key).copied();
         if let EntryKind::File(key) = node.entry.kind
             && request_time.is_some_and(|time| time.elapsed() < RETRY_TIMEOUT)
         {

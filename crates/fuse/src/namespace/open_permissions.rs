@@ -70,15 +70,13 @@ fn forbids_creating_opens(directory_mode: u16) -> Result<bool> {
 
 #[cfg(test)]
 mod tests {
-    use piecelog_proto::namespace::Inode;
-
     use super::*;
 
     /// The thread 0 cannot be inspected, so only the kernel can decide the other cases.
     fn check_open(mode: u16, group_id: u32, flags: i32) -> Result<()> {
-        let directory = Node::new("/".into(), Inode::new_root(0).entry);
+        let directory = Node::new_root();
         let mut file = directory.clone();
-        (file.entry.mode, file.details.owner) = (mode, Some(Owner { user_id: 1, group_id }));
+        (file.entry.mode, file.entry.owner) = (mode, Some(Owner { user_id: 1, group_id }));
         require_open_permission(
             0,
             Owner { user_id: 2, group_id: 2 },

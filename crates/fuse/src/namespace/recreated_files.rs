@@ -8,9 +8,8 @@ use std::time::Duration;
 
 use fuser::Errno;
 use parking_lot::Mutex;
-use piecelog_client::EntryKind;
-use piecelog_proto::namespace::{LookupDetails, LookupInode, NamespaceChange};
-use piecelog_proto::path::StorePath;
+use piecelog_client::EntryKey;
+use piecelog_proto::namespace::NamespaceChange;
 use rustc_hash::FxHashMap;
 use tokio::time::{Instant, sleep};
 
@@ -18,7 +17,7 @@ use crate::caller::thread_status::find_process_id;
 use crate::error::{Result, convert_error};
 use crate::files::holds::Hold;
 use crate::namespace::Namespace;
-use crate::namespace::entries::ChildPath;
+use crate::namespace::entries::ChildEntry;
 
 /// The longest time between a removal and the start of the creation.
 const CREATION_TIMEOUT: Duration = Duration::from_secs(10);
@@ -29,16 +28,16 @@ pub(crate) struct RemovedFile {
     _hold: Hold,
 }
 
-/// By the ID of the removing thread and the path.
+/// By the ID of the removing thread and the entry.
 #[derive(Default)]
-pub(crate) struct RemovedFiles(Mutex<FxHashMap<(u32, StorePath), Weak<RemovedFile>>>);
+pub(crate) struct RemovedFiles(Mutex<FxHashMap<(u32, EntryKey), Weak<RemovedFile>>>);
 
 impl RemovedFiles {
     /// Keeps `file` until the thread exits or [`CREATION_TIMEOUT`] elapses.
-    pub(crate) fn insert_file(&self, thread_id: u32, path: StorePath, file: RemovedFile) {
+    pub(crate) fn insert_file(&self, thread_id: u32, key: EntryKey, file: RemovedFile) {
         let (file, mut files) = (Arc::new(file), self.0.lock());
         files.retain(|_, file| file.strong_count() > 0);
-        files.insert((thread_id, path), Arc::downgrade(&file));
+        files.insert((thread_id, key), Arc::downgrade(&file));
         let deadline = Instant::now() + CREATION_TIMEOUT;
         tokio::spawn(async move {
             while Instant::now() < deadline && find_process_id(thread_id).is_some() {
@@ -50,18 +49,10 @@ impl RemovedFiles {
 }
 
 impl Namespace {
-    /// Holds the file at `path`, which is about to be removed, if it has tags.
-    pub(crate) async fn hold_tagged_file(&self, path: &StorePath) -> Result<Option<RemovedFile>> {
-        if !self.has_inode_details() {
-            return Ok(None);
-        }
-        let lookup = LookupDetails::Path(LookupInode { path: path.clone() });
-        let (inode, details) = match self.look_up_details(lookup).await {
-            // The removal reports these, and tells a moved directory from a missing name.
-            Err(Errno::ENOENT | Errno::ENOTDIR) => return Ok(None),
-            result => result?,
-        };
-        let EntryKind::File(key) = inode.entry.kind else { return Ok(None) };
+    /// Holds the file of `child`, which is about to be removed, if it has tags.
+    pub(crate) async fn hold_tagged_file(&self, child: &ChildEntry) -> Result<Option<RemovedFile>> {
+        let inode = self.look_up(&child.location).await?.inode;
+        let Some(key) = inode.get_file() else { return Ok(None) };
         let has_tags =
             match self.client.attach_file(key, 0).list_tags().await.map_err(convert_error) {
                 Err(Errno::ENOENT) => false,
@@ -70,8 +61,7 @@ impl Namespace {
         if !has_tags {
             return Ok(None);
         }
-        let (path, entry, owner) = (path.clone(), inode.entry, details.owner);
-        let backup = NamespaceChange::LinkBackup { path, entry, owner };
+        let backup = NamespaceChange::LinkBackup { location: child.location.clone(), inode };
         Ok(Some(RemovedFile { backup, _hold: self.files.held_files.hold_file(key).await? }))
     }
 
@@ -80,15 +70,14 @@ impl Namespace {
         &self,
         thread_id: u32,
         user_id: Option<u32>,
-        child: &ChildPath,
+        child: &ChildEntry,
     ) -> Result<()> {
-        let key = (thread_id, child.path.clone());
+        let key = (thread_id, child.key.clone());
         let Some(file) = self.removed_files.0.lock().get(&key).and_then(Weak::upgrade) else {
             return Ok(());
         };
         let locks = self.locks.table.list_change_locks(user_id, &[]);
-        match self.apply_change(file.backup.clone(), vec![child.parent.clone()], None, &locks).await
-        {
+        match self.apply_change(file.backup.clone(), Default::default(), &locks).await {
             // An earlier attempt has linked the file, or its hold has expired.
             Ok(_) | Err(Errno::ENOENT) => self.removed_files.0.lock().remove(&key),
             Err(error) => return Err(error),

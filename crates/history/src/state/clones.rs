@@ -53,7 +53,7 @@ impl LogState {
                 "I5: version {version} of file {source_id} is not held for its pending clone {id}"
             );
         }
-        let output = update(file, &mut self.context);
+        let output = super::track_tag_changes(file, &mut self.context, update);
         self.context.clone_sources.clear();
         if let Some((source, version)) = source.xor(file.index.get_clone_source()) {
             self.release_clone_source(source, version);

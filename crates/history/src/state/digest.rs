@@ -21,6 +21,8 @@ impl LogState {
         let mut digest = SetDigest::default();
         let counters = (context.clock.now_ms, context.totals.commit_count, context.leases.last_id);
         digest.add_record("group", counters);
+        let revisions = context.revisions;
+        digest.add_record("revisions", (revisions.tag_revision, revisions.rename_revision));
         let (files, leases, packs) =
             (self.files.clone(), context.leases.clone(), context.packs.clone());
         move || {

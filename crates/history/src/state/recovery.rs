@@ -25,6 +25,9 @@ impl LogState {
             context.packs.open_number += count_skipped(context.packs.open_number);
         }
         context.deaths.skip_deaths(count_skipped(context.deaths.base_cursor));
+        if context.has_feature_level(4) {
+            context.revisions.tag_revision += count_skipped(context.revisions.tag_revision);
+        }
         for id in self.files.keys().copied().collect::<Vec<_>>() {
             self.update_stored_file(id, |file, context| {
                 file.raise_fence(count_skipped(file.fence_count), context);

@@ -72,6 +72,8 @@ enum Item {
 struct Header {
     clock: Clock,
     totals: Totals,
+    #[serde(default)]
+    revisions: super::Revisions,
     last_lease: LeaseId,
     base_death_cursor: u64,
     tombstones: Arc<RangeInclusiveSet<u64>>,
@@ -86,6 +88,7 @@ impl LogState {
         let header = Header {
             clock: context.clock,
             totals: context.totals,
+            revisions: context.revisions,
             last_lease: context.leases.last_id,
             base_death_cursor: context.deaths.base_cursor,
             tombstones: self.tombstones.clone(),
@@ -132,6 +135,7 @@ impl LogState {
         match item {
             Item::Header(header) => {
                 (context.clock, context.totals) = (header.clock, header.totals);
+                context.revisions = header.revisions;
                 context.leases.last_id = header.last_lease;
                 context.deaths.base_cursor = header.base_death_cursor;
                 self.tombstones = header.tombstones;

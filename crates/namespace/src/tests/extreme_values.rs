@@ -16,30 +16,35 @@ fn generate_file(rng: &mut SmallRng) -> FileKey {
     FileKey { group: GroupId(generate_number(rng) as u16), id: FileId(generate_number(rng)) }
 }
 
-fn generate_path(rng: &mut SmallRng) -> StorePath {
+fn generate_path(rng: &mut SmallRng) -> Location {
     let long_name = "\u{e9}".repeat(MAX_NAME_BYTES / 2) + "x";
     let mut deep_path = format!("/{}", "d".repeat(MAX_NAME_BYTES)).repeat(16);
     deep_path.truncate(MAX_PATH_BYTES - 2);
     let parent = *["", "", "/a", "/b", "/a/b", &deep_path].choose(rng).unwrap();
     let name = *["", "a", "b", "a.~1~", "a.~4294967295~", &long_name].choose(rng).unwrap();
-    StorePath::parse(&format!("{parent}/{name}")).unwrap_or_else(|_| parse_path(parent))
+    Location::parse(&format!("{parent}/{name}")).unwrap_or_else(|_| parse_path(parent))
 }
 
 fn generate_change(rng: &mut SmallRng) -> NamespaceChange {
-    let (path, target) = (generate_path(rng), generate_path(rng));
+    let (location, target) = (generate_path(rng), generate_path(rng));
     let version = Version(generate_number(rng));
     match rng.random_range(0..12) {
-        0..3 => NamespaceChange::CreateFile { path, exist_ok: rng.random() },
-        3 => NamespaceChange::CreateDirectory { path, exist_ok: rng.random() },
-        4..6 => NamespaceChange::Rename { source: path, target, replace: true },
-        6..8 => NamespaceChange::Remove { path },
+        0..3 => NamespaceChange::CreateFile { location, exist_ok: rng.random() },
+        3 => NamespaceChange::CreateDirectory { location, exist_ok: rng.random() },
+        4..6 => NamespaceChange::Rename { source: location, target, replace: true },
+        6..8 => NamespaceChange::Remove { location },
         8 => NamespaceChange::CloneFile { source: generate_file(rng), version, target },
         9..11 => {
-            let entry = Entry::new(EntryKind::File(generate_file(rng)), u64::MAX);
-            NamespaceChange::LinkBackup { path, entry, owner: None }
+            let inode = Inode::new(
+                InodeId(generate_number(rng)),
+                EntryKind::File(generate_file(rng)),
+                u64::MAX,
+            );
+            NamespaceChange::LinkBackup { location, inode }
         }
         _ => NamespaceChange::SetAttributes {
-            path,
+            location,
+            owner: None,
             mode: Some(generate_number(rng) as u16),
             modified: Some(ModificationTime { unix_ns: generate_number(rng) as i64, version }),
         },
@@ -57,7 +62,11 @@ fn finish_intent(fixture: &mut Fixture, rng: &mut SmallRng) -> Option<FileKey> {
         Intent::CloseTags { tag_revision } => {
             fixture.finish_closing(file, tag_revision, rng.random());
         }
-        _ => fixture.namespace.finish_creation(file, Ok(()), u64::MAX),
+        _ => fixture.apply_command(NamespaceCommand::FinishCreation {
+            file,
+            result: Ok(()),
+            unix_ms: u64::MAX,
+        }),
     }
     None
 }
@@ -66,13 +75,13 @@ fn finish_intent(fixture: &mut Fixture, rng: &mut SmallRng) -> Option<FileKey> {
 fn extreme_changes_leave_each_history_with_one_path_or_deleted() {
     for seed in 0..200 {
         let (rng, mut fixture) = (&mut SmallRng::seed_from_u64(seed), Fixture::new());
-        fixture.feature_level = 2 + seed as u32 % 2;
+        fixture.feature_level = 2 + seed as u32 % 3;
         let mut files = Vec::new();
         for revision in 0..400 {
             let mut request = fixture.create_request(generate_change(rng));
             if rng.random_ratio(1, 10) {
                 request.request_id = generate_number(rng).into();
-                request.known_revision = generate_number(rng);
+                request.known_result_count = generate_number(rng);
             }
             let _ = fixture.send_request(&request);
             let holds = HoldFiles { holder: u64::MAX, revision, files: vec![generate_file(rng)] };
@@ -85,7 +94,14 @@ fn extreme_changes_leave_each_history_with_one_path_or_deleted() {
         while !fixture.namespace.intents.is_empty() {
             files.extend(finish_intent(&mut fixture, rng));
         }
-        files.extend(fixture.namespace.tree.find_files(|_| true).into_iter().map(|(file, _)| file));
+        let tree = &fixture.namespace.tree;
+        let inodes = tree.iter_inodes().map(|record| record.inode);
+        files.extend(
+            inodes
+                .filter(|inode| tree.find_path(inode.id).is_some())
+                .filter_map(|inode| inode.get_file()),
+        );
+        assert_eq!(fixture.namespace.validate_snapshot(), Ok(()), "seed {seed}");
         files.sort_unstable();
         assert!(files.is_sorted_by(|left, right| left < right), "seed {seed}");
         let expected_count: u64 = fixture.namespace.allocated_file_counts.values().sum();

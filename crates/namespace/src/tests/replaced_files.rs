@@ -14,12 +14,8 @@ impl Fixture {
     }
 
     pub(super) fn finish_closing(&mut self, file: FileKey, tag_revision: u64, is_closed: bool) {
-        self.namespace.finish_closing(
-            UntaggedFile { file, tag_revision },
-            is_closed,
-            1,
-            self.feature_level,
-        );
+        let attempt = UntaggedFile { file, tag_revision };
+        self.apply_command(NamespaceCommand::FinishClosing { attempt, is_closed, unix_ms: 1 });
     }
 }
 
@@ -130,7 +126,7 @@ fn deleted_files_exclude_every_file_that_can_still_be_used() {
     let hold = HoldFiles { holder: 1, revision: 1, files: vec![held] };
     fixture.apply_command(NamespaceCommand::HoldFiles(hold));
     for (path, file) in [("/0", first), ("/1", held), ("/2", second), ("/3", third)] {
-        fixture.apply_change(NamespaceChange::Remove { path: parse_path(path) }).unwrap();
+        fixture.apply_change(build_remove(path)).unwrap();
         fixture.apply_command(NamespaceCommand::FinishDeletion { file });
     }
     let backup = fixture.replace_file("/tagged");

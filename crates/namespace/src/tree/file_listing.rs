@@ -2,7 +2,6 @@
 
 use piecelog_proto::Result;
 use piecelog_proto::file_listing::{FilePage, ListFiles};
-use piecelog_proto::namespace::EntryKind;
 
 use super::DirectoryTree;
 
@@ -11,17 +10,10 @@ const MAX_PAGE_PATH_BYTES: usize = 4 << 20;
 
 impl DirectoryTree {
     pub fn list_files(&self, request: &ListFiles) -> Result<FilePage> {
-        let location = self.get_location(&request.path)?;
-        let (mut entries, mut files) = (vec![(&location.key, &location.inode)], Vec::new());
-        while let Some((key, inode)) = entries.pop() {
-            match inode.entry.kind {
-                EntryKind::Directory => entries.extend(self.list_children(*inode, String::new())),
-                EntryKind::File(file) if Some(file) > request.start_after => {
-                    files.push((file, key))
-                }
-                EntryKind::File(_) => {}
-            }
-        }
+        let id = self.get_inode(&request.path.clone().into())?.id;
+        let records = self.iter_subtree(id).map(|(record, _)| record).chain([&*self.inodes[&id]]);
+        let files = records.filter_map(|record| record.inode.get_file().zip(record.entry.as_ref()));
+        let mut files = Vec::from_iter(files.filter(|&(file, _)| Some(file) > request.start_after));
         files.sort_unstable_by_key(|&(file, _)| file);
         let mut byte_count = 0;
         let paths = files.iter().map(|&(file, key)| (self.build_path(key), file));
@@ -36,6 +28,7 @@ impl DirectoryTree {
 
 #[cfg(test)]
 mod tests {
+    use piecelog_proto::namespace::{EntryKind, Location};
     use piecelog_proto::path::StorePath;
     use piecelog_proto::{FileId, FileKey, GroupId};
 
@@ -44,19 +37,22 @@ mod tests {
     #[test]
     fn a_rename_between_two_pages_hides_no_file() {
         const FILE_COUNT: u64 = 20_000;
-        let (mut tree, parse_path) =
-            (DirectoryTree::new(0), |path: &str| StorePath::parse(path).unwrap());
-        for number in 0..FILE_COUNT {
+        const FIRST_ID: u64 = 1 << crate::FILE_COUNTER_BITS;
+        let (mut tree, parse) =
+            (DirectoryTree::new(0), |path: &str| Location::parse(path).unwrap());
+        let context = tree.begin_command(0, 4);
+        for number in FIRST_ID..FIRST_ID + FILE_COUNT {
             let kind = EntryKind::File(FileKey { group: GroupId(1), id: FileId(number) });
-            tree.create_entry(&parse_path(&format!("/b/{number:0250}")), kind, None, 0);
+            let location = parse(&format!("/b/{number:0250}"));
+            tree.create_inode(&location, kind, &Default::default(), context);
         }
-        let mut request = ListFiles { path: parse_path("/"), start_after: None };
+        let mut request = ListFiles { path: StorePath::root(), start_after: None };
         let first_page = tree.list_files(&request).unwrap();
-        tree.rename_entry(&parse_path("/b"), &parse_path("/a"), false, 0).unwrap();
+        tree.rename_inode(&parse("/b"), &parse("/a"), false, context).unwrap();
         request.start_after = first_page.files.last().map(|&(_, key)| key);
         let second_page = tree.list_files(&request).unwrap();
         assert!(first_page.has_more && !second_page.has_more);
         let files = first_page.files.iter().chain(&second_page.files);
-        assert!(files.map(|(_, key)| key.id.0).eq(0..FILE_COUNT));
+        assert!(files.map(|(_, key)| key.id.0 - FIRST_ID).eq(0..FILE_COUNT));
     }
 }

@@ -366,8 +366,6 @@ fn read_published_file_without_majority(is_directory_renamed: bool) {
             client.rename("/draft", "/final", false).await.unwrap();
         } else {
             client.rename("/draft/grid", "/final/grid", false).await.unwrap();
-            let entry = client.lookup_entry("/final/grid", false).await.unwrap();
-            assert_eq!(entry.modified.version, version);
         }
         for index in 0..LOG_NODE_COUNT {
             if Some(cluster.get_node_id(index)) != get_leader(GroupId::ROOT) {
@@ -420,7 +418,7 @@ fn a_stale_open_returns_no_file_whose_absence_a_change_has_shown() {
             cluster.start_nodes([0]).await;
             let result = reader.open_stale("/run/grid").await.map(drop);
             assert_eq!(result.map_err(|error| error.kind), Err(ErrorKind::Unavailable), "{call}");
-            reader.open_stale("/other").await.unwrap();
+            cluster.connect_client().await.open_stale("/other").await.unwrap();
             cluster.start_nodes(1..3).await;
         });
     }

@@ -3,8 +3,7 @@
 use std::time::Duration;
 
 use piecelog_client::{Client, File, RequiredLocks};
-use piecelog_proto::namespace::NamespaceChange;
-use piecelog_proto::path::StorePath;
+use piecelog_proto::namespace::{Location, NamespaceChange};
 use piecelog_proto::{ErrorKind, Result};
 use tokio::time::{sleep, timeout};
 
@@ -13,7 +12,7 @@ use crate::lock_holders::lock_file;
 use crate::path_races::connect_slow_client;
 
 async fn remove_journal(client: &Client, locks: &RequiredLocks) -> Result<()> {
-    let change = NamespaceChange::Remove { path: StorePath::parse("/journal").unwrap() };
+    let change = NamespaceChange::Remove { location: Location::parse("/journal").unwrap() };
     client.change_namespace_under_locks(change, Default::default(), locks).await.map(drop)
 }
 

@@ -7,7 +7,7 @@ use piecelog_admin::{collect_cluster_status, verify_path};
 use piecelog_client::{Client, File};
 use piecelog_proto::GroupId;
 use piecelog_proto::cluster::NodeRoles;
-use piecelog_proto::log::{Consistency, GetFileStatus};
+use piecelog_proto::log::{Consistency, GetFileStatus, MinimumState};
 use piecelog_proto::reclamation::{GetPieceStates, ListDeadPieces};
 use piecelog_rpc::ClusterAccess;
 use piecelog_runtime::FileSystem;
@@ -130,9 +130,9 @@ fn fsck_takes_no_lagging_replica_for_diverged() {
 fn a_voter_of_a_rolled_back_group_serves_no_false_version() {
     run_with_diverged_voter([&[1], &[2]], async |cluster, client, file, index| {
         let endpoint = cluster.get_map().get_endpoint(cluster.get_node_id(index)).unwrap();
-        let min_version = file.stat().await.unwrap().version;
-        let request =
-            GetFileStatus { file: file.key(), consistency: Consistency::Stale { min_version } };
+        let minimum =
+            MinimumState { version: file.stat().await.unwrap().version, ..Default::default() };
+        let request = GetFileStatus { file: file.key(), consistency: Consistency::Stale(minimum) };
         let deadline = Instant::now() + Duration::from_secs(5);
         let result = client.router().pool().call(&endpoint, &request, deadline).await;
         assert!(
@@ -147,11 +147,11 @@ fn a_diverged_voter_names_no_dead_piece_even_without_its_peers() {
     run_with_diverged_voter([&[1], &[2]], async |cluster, _, _, index| {
         let token = cluster.configs.nodes[0].cluster.token.clone();
         let access = ClusterAccess { token, ..cluster.configs.client.clone() };
-        let client = cluster.connect_with(access).await.unwrap();
         let endpoint = cluster.get_map().get_endpoint(cluster.get_node_id(index)).unwrap();
         (0..LOG_NODE_COUNT).for_each(|index| cluster.cut_power(index));
         cluster.start_nodes([index]).await;
         sleep(Duration::from_secs(5)).await;
+        let client = cluster.connect_with(access).await.unwrap();
         let (group, pool) = (GroupId(1), client.router().pool());
         let deadline = Instant::now() + Duration::from_secs(5);
         let states = GetPieceStates { group, pieces: Vec::new(), min_cursors: Vec::new() };

@@ -32,7 +32,7 @@ mod path_races;
 mod permissions;
 mod raft_files;
 mod recovery;
-mod rename_barriers;
+mod rename_order;
 mod replaced_files;
 mod replaced_machines;
 mod root_partition;

@@ -6,9 +6,9 @@ use futures::future::{join_all, try_join_all};
 use piecelog_client::Client;
 use piecelog_proto::log::GetLogStatus;
 use piecelog_proto::namespace::{
-    ChangeOptions, ExpectedEntry, HoldFiles, MAX_PRECONDITIONS, NamespaceChange, Precondition,
+    ChangeOptions, ExpectedEntry, HoldFiles, Location, MAX_PRECONDITIONS, NamespaceChange,
+    Precondition,
 };
-use piecelog_proto::path::StorePath;
 use piecelog_proto::{ErrorKind, GroupId};
 use tokio::time::{Instant, sleep};
 
@@ -80,15 +80,16 @@ fn preconditions_hold_while_root_leaders_fail() {
             let [directory, renamed] = ["run", "previous"].map(|name| format!("/{name}{worker}"));
             client.create_directory(&directory, false).await.unwrap();
             let expected =
-                ExpectedEntry::Directory(client.lookup_inode(&directory).await.unwrap().id);
+                ExpectedEntry::Inode(client.lookup_entry(&directory, false).await.unwrap().id);
             let preconditions =
-                vec![Precondition { path: StorePath::parse(&directory).unwrap(), expected }];
-            let options = ChangeOptions { preconditions, creation_mode: Some(0o600) };
+                vec![Precondition { location: Location::parse(&directory).unwrap(), expected }];
+            let options =
+                ChangeOptions { preconditions, creation_mode: Some(0o600), creation_owner: None };
             let create_until_failure = async {
                 let mut file_count = 0;
                 loop {
-                    let path = StorePath::parse(&format!("{directory}/{file_count}")).unwrap();
-                    let change = NamespaceChange::CreateFile { path, exist_ok: false };
+                    let location = Location::parse(&format!("{directory}/{file_count}")).unwrap();
+                    let change = NamespaceChange::CreateFile { location, exist_ok: false };
                     match client.change_namespace_if(change, options.clone()).await {
                         Ok(entry) => assert_eq!(entry.mode, 0o600),
                         Err(error) => break (file_count, error.kind),
@@ -117,13 +118,15 @@ fn preconditions_hold_while_root_leaders_fail() {
 #[test]
 fn the_number_of_preconditions_is_limited() {
     run_cluster(3, async |_, client| {
-        let path = StorePath::parse("/sentinel").unwrap();
-        let precondition = Precondition { path: path.clone(), expected: ExpectedEntry::AnyFile };
+        let location = Location::parse("/sentinel").unwrap();
+        let precondition =
+            Precondition { location: location.clone(), expected: ExpectedEntry::AnyFile };
         let options = ChangeOptions {
             preconditions: vec![precondition; MAX_PRECONDITIONS + 1],
-            creation_mode: None,
+            ..Default::default()
         };
-        let result = client.change_namespace_if(NamespaceChange::Remove { path }, options).await;
+        let result =
+            client.change_namespace_if(NamespaceChange::Remove { location }, options).await;
         assert_eq!(result.unwrap_err().kind, ErrorKind::InvalidArgument);
     });
 }

@@ -5,11 +5,10 @@ use std::time::Duration;
 use futures::future::join_all;
 use piecelog_admin::{list_directory, list_pins, release_pins};
 use piecelog_client::Client;
-use piecelog_proto::log::{Consistency, VersionSelector};
-use piecelog_proto::namespace::{HoldFiles, LookupStalePath, NamespaceChange};
-use piecelog_proto::path::StorePath;
+use piecelog_proto::log::VersionSelector;
+use piecelog_proto::namespace::{HoldFiles, Location, NamespaceChange};
 use piecelog_proto::publication::NewTag;
-use piecelog_proto::{Error, ErrorKind, GroupId, Version};
+use piecelog_proto::{Error, ErrorKind, Version};
 use piecelog_sim_platform::Machine;
 use tokio::time::{sleep, timeout};
 
@@ -69,7 +68,6 @@ fn a_majority_corrects_the_path_of_a_stale_read() {
 }
 
 #[test]
-#[should_panic(expected = "the path never had the version")]
 fn a_stale_read_without_a_root_majority_selects_no_version_from_after_a_rename() {
     read_from_lagging_root_replica(false);
 }
@@ -100,8 +98,10 @@ fn read_from_lagging_root_replica(has_majority: bool) {
             cluster.start_nodes(root_indexes[1..].iter().copied()).await;
             client.lookup("/other").await.unwrap();
         }
-        let version = reader.open_stale_snapshot("/file").await.unwrap().version();
-        assert_eq!(version, Version(0), "the path never had the version");
+        let result = reader.open_stale_snapshot("/file").await;
+        let result = result.map(|snapshot| snapshot.version()).map_err(|error| error.kind);
+        let expected = if has_majority { Ok(Version(0)) } else { Err(ErrorKind::Unavailable) };
+        assert_eq!(result, expected, "the path never had the version");
     });
 }
 
@@ -129,9 +129,7 @@ fn a_listing_omits_no_file_of_a_renamed_directory() {
     });
 }
 
-/// Known issue.
 #[test]
-#[should_panic(expected = "the path never had the version")]
 fn a_listing_shows_no_version_from_after_a_replacement() {
     for delay_ms in [1500, 3500, 5500] {
         let entries = run_during_replacement(delay_ms, async |client| {
@@ -254,53 +252,15 @@ fn a_removed_file_becomes_a_backup_before_its_successor_exists() {
     run_cluster(3, async |_, client| {
         let file = client.create("/run/file", false).await.unwrap();
         file.add_tag(create_tag("step"), VersionSelector::Latest).await.unwrap();
-        let entry = client.lookup_entry("/run/file", false).await.unwrap();
+        let inode = client.lookup_entry("/run/file", false).await.unwrap();
         let hold = HoldFiles { holder: 1, revision: 1, files: vec![file.key()] };
         call_root(client, hold).await.unwrap();
         client.remove("/run/file").await.unwrap();
-        let path = StorePath::parse("/run/file").unwrap();
-        let change = NamespaceChange::LinkBackup { path, entry, owner: None };
+        let location = Location::parse("/run/file").unwrap();
+        let change = NamespaceChange::LinkBackup { location, inode };
         client.change_namespace(change).await.unwrap();
         assert_eq!(client.pin("/run/file.~1~@step").await.unwrap().file().key(), file.key());
     });
-}
-
-#[test]
-fn a_path_that_was_renamed_during_a_partition_allows_stale_reads_after_it() {
-    for (source, target) in [("/draft", "/final"), ("/draft/run/grid", "/final/run/grid")] {
-        run_cluster(3, async move |cluster, client| {
-            sleep(Duration::from_secs(30)).await;
-            let find_leader_index = |group| {
-                let leader = client.router().get_presumed_leader(group);
-                (0..3).find(|&index| Some(cluster.get_node_id(index)) == leader).unwrap()
-            };
-            let (log_index, root_index) = loop {
-                let file = client.create("/draft/run/grid", false).await.unwrap();
-                file.truncate(7).await.unwrap();
-                let indexes = [file.key().group, GroupId::ROOT].map(find_leader_index);
-                if indexes[0] != indexes[1] {
-                    break indexes.into();
-                }
-                client.remove("/draft/run/grid").await.unwrap();
-            };
-            let lookup = LookupStalePath { path: StorePath::parse("/final/run/grid").unwrap() };
-            let get_consistency =
-                async || call_root(client, lookup.clone()).await.unwrap().required_consistency;
-            let [log_host, root_host] =
-                [log_index, root_index].map(|index: usize| cluster.machines[index].host());
-            cluster.simulation.network.set_link_blocked(log_host, root_host, true);
-            client.rename(source, target, false).await.unwrap();
-            assert_eq!(get_consistency().await, Some(Consistency::Linearizable));
-            cluster.simulation.network.set_link_blocked(log_host, root_host, false);
-            sleep(Duration::from_secs(20)).await;
-
-            let reader = cluster.connect_client().await;
-            (1..3).for_each(|index| cluster.cut_power(index));
-            let file = reader.open_stale("/final/run/grid").await.unwrap();
-            assert_eq!(file.read_stale(0, 100).await.unwrap().version, Version(1));
-            cluster.start_nodes(1..3).await;
-        });
-    }
 }
 
 #[test]
@@ -329,15 +289,11 @@ fn a_stale_read_by_tag_name_respects_what_a_pattern_has_selected() {
             reader.open_unpinned(select_tag(pattern), false).await.unwrap();
         }
         (1..3).for_each(|index| cluster.cut_power(index));
-        for (name, expected) in
-            [("step-1", Ok(Version(1))), ("release-a", Err(ErrorKind::Unavailable))]
-        {
+        for name in ["step-1", "release-a"] {
             let result = reader.open_unpinned(select_tag(name), true).await;
-            assert_eq!(
-                result.map(|snapshot| snapshot.version()).map_err(|error| error.kind),
-                expected
-            );
+            assert_eq!(result.err().map(|error| error.kind), Some(ErrorKind::Unavailable));
         }
+        assert_eq!(reader.read_stale(0, 0).await.unwrap().version, Version(4));
         set_partition(cluster, false);
         cluster.start_nodes(1..3).await;
     });
@@ -365,7 +321,8 @@ fn a_path_is_not_absent_while_a_replacement_is_undone() {
 
 #[test]
 fn a_call_on_a_continually_replaced_path_succeeds_or_times_out() {
-    for (interval_ms, expected) in [(2900, Ok(7)), (500, Err(ErrorKind::Unavailable))] {
+    // The lookups before and after the status are 4 s apart, and must find the same file.
+    for (interval_ms, expected) in [(4900, Ok(7)), (500, Err(ErrorKind::Unavailable))] {
         run_cluster(3, async move |cluster, client| {
             client.create("/file", false).await.unwrap().truncate(7).await.unwrap();
             let (reader, _machine) = connect_slow_client(cluster, "/file").await;
@@ -387,17 +344,6 @@ fn a_call_on_a_continually_replaced_path_succeeds_or_times_out() {
 }
 
 #[test]
-fn a_refused_rename_does_not_restrict_stale_reads() {
-    run_cluster(3, async |_, client| {
-        client.create("/run/grid", false).await.unwrap();
-        client.rename("/run", "/sentinel", false).await.unwrap_err();
-        let lookup = LookupStalePath { path: StorePath::parse("/run/grid").unwrap() };
-        assert_eq!(call_root(client, lookup).await.unwrap().required_consistency, None);
-    });
-}
-
-#[test]
-#[should_panic(expected = "a stale open needs a majority")]
 fn a_stale_open_with_a_selector_needs_no_majority() {
     run_cluster(3, async |cluster, client| {
         let file = client.create("/file", false).await.unwrap();

@@ -4,8 +4,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use piecelog_client::{Client, File};
-use piecelog_proto::namespace::NamespaceChange;
-use piecelog_proto::path::StorePath;
+use piecelog_proto::namespace::{Location, NamespaceChange};
 use piecelog_proto::{GroupId, Version};
 use tokio::time::{sleep, timeout};
 
@@ -36,7 +35,7 @@ fn paths_and_leases_are_confirmed_without_a_link_to_the_root_leader() {
     run_without_links_to_log_group(async |client, file| {
         assert_eq!(client.add_tag("/run/file", create_tag("step")).await, Ok(Version(0)));
         assert_eq!(client.restore_path("/run/file@step", false).await, Ok(Version(1)));
-        let [source, target] = ["/run", "/moved"].map(|path| StorePath::parse(path).unwrap());
+        let [source, target] = ["/run", "/moved"].map(|path| Location::parse(path).unwrap());
         let change = NamespaceChange::Rename { source, target, replace: false };
         let locks = lock_file(&file).await;
         client.change_namespace_under_locks(change, Default::default(), &locks).await.unwrap();

@@ -92,7 +92,9 @@ fn a_stale_read_returns_no_tag_whose_absence_was_observed() {
             (1..3).for_each(|index| cluster.cut_power(index));
             cluster.start_nodes([0]).await;
             assert_eq!(select_tag(&reader, name, true).await, Err(ErrorKind::Unavailable));
-            assert_eq!(select_tag(&reader, "published", true).await, Ok(Version(1)));
+            assert_eq!(reader.read_stale(0, 0).await.unwrap().version, Version(1));
+            let new_reader = cluster.connect_client().await.open_stale("/file").await.unwrap();
+            assert_eq!(select_tag(&new_reader, "published", true).await, Ok(Version(1)));
             cluster.start_nodes(1..3).await;
         });
     }
@@ -120,7 +122,7 @@ fn stale_reads_of_several_advanced_tags_need_no_majority() {
 }
 
 #[test]
-fn a_version_bound_does_not_cover_a_tag_that_was_observed_after_its_query() {
+fn a_stale_read_is_not_older_than_an_earlier_stale_read_of_another_replica() {
     run_cluster(3, async move |cluster, client| {
         let file = client.create("/file", false).await.unwrap();
         let reader = cluster.connect_client().await.open("/file").await.unwrap();

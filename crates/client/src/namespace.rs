@@ -1,0 +1,254 @@
+//! Looks up, lists, changes and watches the namespace.
+
+use futures::StreamExt;
+use futures::stream::{self, BoxStream};
+use piecelog_proto::log::{Consistency, GetFileStatus, LeaseHandle, MinimumState};
+use piecelog_proto::namespace::{
+    ChangeNamespace, ChangeOptions, DirectoryPage, EntryKind, ExpectedEntry, GetResultCount, Inode,
+    ListDirectory, Location, Lookup, NamespaceChange, Precondition, ResolvedInode, WatchNamespace,
+    WatchResult,
+};
+use piecelog_proto::{ErrorKind, GroupId, InodeId, Result, format_error};
+
+use crate::lease::classify_failed_change;
+use crate::path_resolution::check_deadline;
+use crate::publication::should_repeat_poll;
+use crate::{Client, RequiredLocks};
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct DirectoryEntry {
+    pub name: String,
+    pub kind: EntryKind,
+}
+
+/// See [`Client::watch_namespace`]. The stream ends only after an error.
+pub type NamespaceWatch = BoxStream<'static, Result<WatchResult>>;
+
+impl Client {
+    pub async fn lookup(&self, path: &str) -> Result<EntryKind> {
+        Ok(self.lookup_entry(path, false).await?.kind)
+    }
+
+    /// Like [`Self::lookup`], but returns all attributes.
+    pub async fn lookup_entry(&self, path: &str, allow_stale: bool) -> Result<Inode> {
+        let inode = self.resolve_location(&Location::parse(path)?, allow_stale).await?.inode;
+        if path.ends_with('/') && !inode.is_directory() {
+            return Err(format_error!(NotADirectory, "{path:?} is not a directory"));
+        }
+        Ok(inode)
+    }
+
+    /// Looks up a path, an inode ID or a name in a directory. After a lookup with `allow_stale`, no
+    /// stale read of its file returns a version from before the file had that location.
+    pub async fn resolve_location(
+        &self,
+        location: &Location,
+        allow_stale: bool,
+    ) -> Result<ResolvedInode> {
+        if allow_stale {
+            return Box::pin(self.resolve_stale_location(location)).await;
+        }
+        self.send_lookup(location, None).await
+    }
+
+    /// Returns the entries of a directory, ordered by name. An entry that is added or removed
+    /// during the call may be missing.
+    pub async fn list(&self, path: &str) -> Result<Vec<DirectoryEntry>> {
+        let entries = self.list_inodes(&Location::parse(path)?).await?.entries.into_iter();
+        Ok(entries.map(|(name, inode)| DirectoryEntry { name, kind: inode.kind }).collect())
+    }
+
+    /// Like [`Self::list`], with the attributes of each entry. The result has all pages, and the
+    /// revision of the first one.
+    pub async fn list_inodes(&self, location: &Location) -> Result<DirectoryPage> {
+        let deadline = self.session.compute_deadline();
+        let fetch_page = async |start_after| {
+            let request = ListDirectory { location: location.clone(), start_after };
+            self.session.query_group(GroupId::ROOT, &request).await
+        };
+        let mut listing = fetch_page(String::new()).await?;
+        while let Some((last_name, _)) = listing.entries.last().filter(|_| listing.has_more) {
+            let page = fetch_page(last_name.clone()).await?;
+            if page.directory.inode.id == listing.directory.inode.id {
+                listing.entries.extend(page.entries);
+                listing.has_more = page.has_more;
+            } else {
+                check_deadline(location, deadline)?;
+                listing = fetch_page(String::new()).await?;
+            }
+        }
+        Ok(listing)
+    }
+
+    /// Moves a file or directory. An existing target gives `AlreadyExists` unless `replace` is set.
+    /// If either path has a final slash, `source` must be a directory.
+    pub async fn rename(&self, source: &str, target: &str, replace: bool) -> Result<()> {
+        let has_final_slash = source.ends_with('/') || target.ends_with('/');
+        let (source, target) = (Location::parse(source)?, Location::parse(target)?);
+        let directory = has_final_slash.then(|| source.clone());
+        self.change_entry(NamespaceChange::Rename { source, target, replace }, directory).await
+    }
+
+    /// Removes a file or an empty directory. With a final slash, `path` must be a directory.
+    pub async fn remove(&self, path: &str) -> Result<()> {
+        let location = Location::parse(path)?;
+        let directory = path.ends_with('/').then(|| location.clone());
+        self.change_entry(NamespaceChange::Remove { location }, directory).await
+    }
+
+    pub async fn create_directory(&self, path: &str, exist_ok: bool) -> Result<()> {
+        let change =
+            NamespaceChange::CreateDirectory { location: Location::parse(path)?, exist_ok };
+        self.change_namespace(change).await.map(drop)
+    }
+
+    /// Applies `change` at most once, and returns the inode that it created, moved, changed or removed.
+    pub async fn change_namespace(&self, change: NamespaceChange) -> Result<Inode> {
+        self.change_namespace_if(change, ChangeOptions::default()).await
+    }
+
+    /// Like [`Self::change_namespace`], atomically with the checks of `options.preconditions`.
+    pub async fn change_namespace_if(
+        &self,
+        change: NamespaceChange,
+        options: ChangeOptions,
+    ) -> Result<Inode> {
+        self.send_change(change, options, Vec::new()).await
+    }
+
+    /// Like [`Self::change_namespace_if`], but fails with `Fenced` if one of `locks` is revoked before
+    /// the request arrives.
+    pub async fn change_namespace_under_locks(
+        &self,
+        change: NamespaceChange,
+        options: ChangeOptions,
+        locks: &RequiredLocks,
+    ) -> Result<Inode> {
+        let deadline = self.session.compute_deadline();
+        loop {
+            let leases = locks.list_leases().await?;
+            match self.send_change(change.clone(), options.clone(), leases).await {
+                Err(error) if error.kind == ErrorKind::Fenced => {
+                    locks.prepare_repetition(deadline).await?;
+                }
+                result => return result,
+            }
+        }
+    }
+
+    /// Returns a revision of the namespace that includes every change acknowledged before the call.
+    pub async fn get_namespace_revision(&self) -> Result<u64> {
+        self.send_lookup(&InodeId::ROOT.into(), None).await?;
+        Ok(self.get_seen_revision())
+    }
+
+    /// Streams the changes of the namespace after `after_revision`, in order and without gaps. Each
+    /// item has at least one event, or is [`WatchResult::FellBehind`]: the consumer must then read the
+    /// namespace again, and the stream continues from that revision. It waits through outages.
+    pub fn watch_namespace(&self, after_revision: u64) -> NamespaceWatch {
+        let watch =
+            stream::try_unfold((self.clone(), after_revision), async |(client, revision)| {
+                let result = client.wait_for_events(revision).await?;
+                let (WatchResult::Events { revision, .. } | WatchResult::FellBehind { revision }) =
+                    result;
+                Ok(Some((result, (client, revision))))
+            });
+        watch.boxed()
+    }
+
+    /// Returns the highest revision of the namespace that any response has shown.
+    pub(crate) fn get_seen_revision(&self) -> u64 {
+        self.router().seen_revisions().get_revision(GroupId::ROOT)
+    }
+
+    pub(crate) async fn send_lookup(
+        &self,
+        location: &Location,
+        min_revision: Option<u64>,
+    ) -> Result<ResolvedInode> {
+        let request = Lookup { location: location.clone(), min_revision };
+        self.session.query_group(GroupId::ROOT, &request).await
+    }
+
+    /// Asks any replica that has reached `min_revision`. Only a majority can give an error (I3).
+    pub(crate) async fn send_stale_lookup(
+        &self,
+        location: &Location,
+        min_revision: u64,
+    ) -> Result<ResolvedInode> {
+        match self.send_lookup(location, Some(min_revision)).await {
+            Err(error) if error.kind != ErrorKind::Unavailable => {
+                self.send_lookup(location, None).await
+            }
+            result => result,
+        }
+    }
+
+    async fn resolve_stale_location(&self, location: &Location) -> Result<ResolvedInode> {
+        let deadline = self.session.compute_deadline();
+        let mut resolved = self.send_stale_lookup(location, self.get_seen_revision()).await?;
+        while let (Some(file), rename_revision @ 1..) =
+            (resolved.inode.get_file(), resolved.rename_revision)
+        {
+            // The answer raises the minimum of later stale reads to a state that follows the rename.
+            let minimum = MinimumState { rename_revision, ..Default::default() };
+            let request = GetFileStatus { file, consistency: Consistency::Stale(minimum) };
+            match self.session.query_group(file.group, &request).await {
+                Err(error) if error.kind == ErrorKind::NotFound => {}
+                status => {
+                    self.session.observe_version(file, status?.version);
+                    break;
+                }
+            }
+            let removed = std::mem::replace(&mut resolved, self.send_lookup(location, None).await?);
+            if resolved.inode.id == removed.inode.id {
+                break;
+            }
+            check_deadline(location, deadline)?;
+        }
+        Ok(resolved)
+    }
+
+    /// Applies `change`, or fails with `NotADirectory` if `directory` is the location of a file.
+    async fn change_entry(
+        &self,
+        change: NamespaceChange,
+        directory: Option<Location>,
+    ) -> Result<()> {
+        let expected = ExpectedEntry::AnyDirectory;
+        let preconditions =
+            Vec::from_iter(directory.map(|location| Precondition { location, expected }));
+        let options = ChangeOptions { preconditions, ..Default::default() };
+        self.change_namespace_if(change, options).await.map(drop)
+    }
+
+    async fn send_change(
+        &self,
+        change: NamespaceChange,
+        options: ChangeOptions,
+        leases: Vec<(GroupId, LeaseHandle)>,
+    ) -> Result<Inode> {
+        let (router, environment) = (self.router(), &self.session.environment);
+        let deadline = self.session.compute_deadline();
+        let known_result_count =
+            router.call_group(GroupId::ROOT, &GetResultCount, deadline).await?;
+        let [high, low] = [(); 2].map(|()| u128::from(environment.generate_random()));
+        let request_id = high << 64 | low;
+        let request = ChangeNamespace { request_id, known_result_count, change, options, leases };
+        router.call_group(GroupId::ROOT, &request, deadline).await.map_err(classify_failed_change)
+    }
+
+    async fn wait_for_events(&self, after_revision: u64) -> Result<WatchResult> {
+        let poll_timeout = self.session.get_poll_timeout();
+        let request = WatchNamespace { after_revision, poll_timeout };
+        loop {
+            let deadline = self.session.compute_deadline() + poll_timeout;
+            let result = self.router().poll_group(GroupId::ROOT, &request, deadline).await;
+            let is_empty =
+                matches!(&result, Ok(WatchResult::Events { events, .. }) if events.is_empty());
+            if !is_empty && !should_repeat_poll(&result, deadline, None) {
+                return Ok(result?);
+            }
+        }
+    }
+}

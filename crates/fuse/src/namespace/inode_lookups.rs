@@ -1,0 +1,71 @@
+//! Fetches the attributes of a node from the root group, by its inode ID.
+
+use std::time::Duration;
+
+use fuser::{Errno, INodeNo};
+use piecelog_client::{Inode, Location};
+use piecelog_proto::namespace::ResolvedInode;
+use tokio::time::sleep;
+
+use crate::error::{Result, convert_error};
+use crate::files::handles::OpenFile;
+use crate::kernel_cache::nodes::Node;
+use crate::namespace::Namespace;
+
+/// After this time without the root group, `fstat` shows the last known entry of its file.
+const OPEN_ENTRY_TIMEOUT: Duration = Duration::from_secs(1);
+
+impl Namespace {
+    pub(crate) async fn look_up(&self, location: &Location) -> Result<ResolvedInode> {
+        self.client.resolve_location(location, false).await.map_err(convert_error)
+    }
+
+    /// Returns the current attributes of `node`. One that has been removed keeps its last attributes.
+    ///
+    /// The kernel resolves `..` from its cache. A directory that another machine has moved to another
+    /// parent therefore gives `ESTALE`, until a lookup of its new path has corrected that cache.
+    pub(crate) async fn fetch_inode(&self, number: INodeNo) -> Result<Inode> {
+        let id = self.kernel.get_node(number)?.entry.id;
+        let result = self.look_up(&id.into()).await;
+        let Node { entry, key, .. } = self.kernel.get_node(number)?;
+        match result {
+            Ok(ResolvedInode { inode, parent: Some(parent), .. })
+                if inode.is_directory() && parent != key.directory =>
+            {
+                Err(Errno::ESTALE)
+            }
+            Err(Errno::ENOENT) => Ok(Inode { link_count: 0, ..entry }),
+            result => Ok(result?.inode),
+        }
+    }
+
+    /// Updates the attributes of the node `number`. A pinned version keeps its times.
+    pub(crate) async fn refresh_open_entry(
+        &self,
+        number: INodeNo,
+        open_file: &OpenFile,
+    ) -> Result<()> {
+        let refresh_entry = async {
+            let mut inode = self.fetch_inode(number).await?;
+            let mut nodes = self.kernel.nodes.lock();
+            let node = nodes.get_node(number)?;
+            if open_file.is_snapshot() {
+                (inode.modified, inode.changed_unix_ms) =
+                    (node.entry.modified, node.entry.changed_unix_ms);
+            }
+            node.record_inode(inode);
+            Ok(())
+        };
+        let accept_last_entry = async {
+            sleep(OPEN_ENTRY_TIMEOUT).await;
+            let key = open_file.file.key();
+            !self.locks.table.has_holders(key)
+                || self.locks.has_removal_marker(key).await == Ok(false)
+        };
+        tokio::select! {
+            biased;
+            result = refresh_entry => result,
+            true = accept_last_entry => Ok(()),
+        }
+    }
+}

@@ -1,0 +1,99 @@
+//! The creation of a file, which takes two commands.
+//!
+//! The first allocates the file ID and records an intent. Once the log group has the history, the
+//! second links the inode, and only then does the change take effect. Both commands check the
+//! preconditions of the request.
+
+use piecelog_proto::cluster::{ClusterMap, QUORUM_COUNT, REPLICA_COUNT};
+use piecelog_proto::namespace::{ChangeOptions, EntryKind, Inode, Location};
+use piecelog_proto::{FileId, FileKey, GroupId, Result, Version, require};
+use serde::{Deserialize, Serialize};
+
+use crate::tree::{ChangeContext, describe_existing_entry, describe_unexpected_directory};
+use crate::{ChangeProgress, FILE_COUNTER_BITS, Intent, Namespace};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Creation {
+    pub(crate) request_id: u128,
+    pub(crate) location: Location,
+    pub(crate) exist_ok: bool,
+    pub clone_source: Option<(FileKey, Version)>,
+    pub(crate) options: ChangeOptions,
+}
+
+impl Namespace {
+    pub(crate) fn begin_creation(
+        &mut self,
+        creation: Creation,
+        map: &ClusterMap,
+    ) -> Result<ChangeProgress> {
+        if let Some(inode) = self.find_existing_file(&creation)? {
+            return Ok(ChangeProgress::Applied(inode.into()));
+        }
+        let group = match creation.clone_source {
+            Some((source, _)) => source.group,
+            None => self.choose_group(map),
+        };
+        require!(map.list_log_groups().any(|id| id == group), "log group {group} does not exist");
+        let file = self.allocate_files(group, 1);
+        self.pending_locations.insert(creation.location.clone(), file);
+        self.intents.insert(file, Intent::Create(creation));
+        Ok(ChangeProgress::Pending { file })
+    }
+
+    pub(crate) fn finish_creation(
+        &mut self,
+        file: FileKey,
+        result: Result<()>,
+        context: ChangeContext,
+    ) {
+        let Some(Intent::Create(creation)) = self.intents.get(&file).cloned() else { return };
+        let Creation { request_id, location, options, .. } = &creation;
+        self.pending_locations.remove(location);
+        // A rename may have taken the name, or moved a parent, since the creation began.
+        let result = result.and_then(|()| self.check_preconditions(&options.preconditions));
+        let result = match result.and_then(|()| self.find_existing_file(&creation)).transpose() {
+            Some(result) => {
+                self.delete_files([file]);
+                result
+            }
+            None => {
+                self.intents.remove(&file);
+                Ok(self.tree.create_inode(location, EntryKind::File(file), options, context))
+            }
+        };
+        self.results.record_result(*request_id, result.map(Into::into), context);
+    }
+
+    /// Returns the last of `file_count` new IDs.
+    pub(crate) fn allocate_files(&mut self, group: GroupId, file_count: u64) -> FileKey {
+        let count = self.allocated_file_counts.entry(group).or_default();
+        *count += file_count;
+        assert!(*count < 1 << FILE_COUNTER_BITS, "log group {group} has used all of its file IDs");
+        FileKey { group, id: FileId(u64::from(group.0) << FILE_COUNTER_BITS | *count) }
+    }
+
+    /// Rotates through the groups that have a majority, because the files that are created
+    /// together tend to be busy together.
+    pub(crate) fn choose_group(&mut self, map: &ClusterMap) -> GroupId {
+        // The further hosts of a pending change do not vote yet. Formats 1 and 2 count them.
+        let host_count = if map.has_format_version(3) { REPLICA_COUNT } else { usize::MAX };
+        let next_group = map.list_log_groups().min_by_key(|&group| {
+            let hosts = map.raft_groups[&group].iter().take(host_count);
+            let up_hosts = hosts.filter(|&&host| map.is_node_up(host));
+            (up_hosts.count() < QUORUM_COUNT, group <= self.last_chosen_group)
+        });
+        self.last_chosen_group = next_group.expect("a cluster has a log group");
+        self.last_chosen_group
+    }
+
+    /// Returns the file that already satisfies `creation`, or `None` if its location is free.
+    fn find_existing_file(&self, creation: &Creation) -> Result<Option<Inode>> {
+        let location = &creation.location;
+        match self.tree.find_inode(location)? {
+            Some(_) if !creation.exist_ok => Err(describe_existing_entry(location)),
+            Some(inode) if inode.is_directory() => Err(describe_unexpected_directory(location)),
+            inode => Ok(inode),
+        }
+    }
+}

@@ -1,0 +1,78 @@
+//! The large parts of the namespace, which a snapshot stores in chunks after the other state.
+
+use std::sync::Arc;
+
+use piecelog_proto::namespace::{EntryKey, NamespaceEvent};
+use piecelog_proto::{FileKey, InodeId, Result};
+use serde::{Deserialize, Serialize};
+
+use crate::legacy::LegacyChunk;
+use crate::{AppliedChange, InodeRecord, Namespace};
+
+const ITEMS_PER_CHUNK: usize = 8192;
+
+#[derive(Serialize, Deserialize)]
+pub enum NamespaceChunk {
+    Inodes(Vec<Arc<InodeRecord>>),
+    Events(Vec<NamespaceEvent>),
+    Results(Vec<(u128, Option<Result<AppliedChange>>)>),
+    UndecidedFiles(Vec<(FileKey, EntryKey)>),
+    Backups(Vec<FileKey>),
+    Legacy(LegacyChunk),
+}
+
+/// Splits the items of a collection into the chunks of a snapshot.
+pub fn split_into_chunks<C: IntoIterator, T>(
+    collection: C,
+    create_chunk: fn(Vec<C::Item>) -> T,
+) -> impl Iterator<Item = T> {
+    // `into_iter` takes linear time, so `flatten` defers it to the thread that encodes.
+    let mut items = std::iter::once(collection).flatten();
+    std::iter::from_fn(move || {
+        let chunk = Vec::from_iter(items.by_ref().take(ITEMS_PER_CHUNK));
+        (!chunk.is_empty()).then(|| create_chunk(chunk))
+    })
+}
+
+impl Namespace {
+    /// Removes the large parts from this copy of the namespace, in constant time.
+    pub fn take_chunks(&mut self) -> impl Iterator<Item = NamespaceChunk> + use<> {
+        use std::mem::take;
+        let replaced_files = take(&mut self.replaced_files);
+        split_into_chunks(take(&mut self.tree.inodes), |inodes| {
+            NamespaceChunk::Inodes(inodes.into_iter().map(|(_, record)| record).collect())
+        })
+        .chain(split_into_chunks(take(&mut self.tree.feed.events), NamespaceChunk::Events))
+        .chain(split_into_chunks(take(&mut self.results.by_request_id), NamespaceChunk::Results))
+        .chain(split_into_chunks(replaced_files.undecided, NamespaceChunk::UndecidedFiles))
+        .chain(split_into_chunks(replaced_files.backups, NamespaceChunk::Backups))
+    }
+
+    pub fn restore_chunk(&mut self, chunk: NamespaceChunk) {
+        match chunk {
+            NamespaceChunk::Inodes(records) => {
+                records.into_iter().for_each(|record| self.tree.store_record(record));
+            }
+            NamespaceChunk::Events(events) => self.tree.feed.events.extend(events),
+            NamespaceChunk::Results(results) => self.results.by_request_id.extend(results),
+            NamespaceChunk::UndecidedFiles(files) => self.replaced_files.undecided.extend(files),
+            NamespaceChunk::Backups(files) => self.replaced_files.backups.extend(files),
+            NamespaceChunk::Legacy(chunk) => self.restore_legacy_chunk(chunk),
+        }
+    }
+
+    /// Runs after the last chunk has been restored, and describes a contradiction between them.
+    pub fn validate_snapshot(&self) -> Result<(), String> {
+        self.tree.validate()?;
+        let replaced = &self.replaced_files;
+        let states = (replaced.undecided.keys().map(|file| (file, false)))
+            .chain(replaced.backups.iter().map(|file| (file, true)));
+        for (file, is_linked) in states {
+            let record = self.tree.inodes.get(&InodeId::from(file.id));
+            if record.is_none_or(|record| record.entry.is_some() != is_linked) {
+                return Err(format!("the replaced file {} has the inode {record:?}", file.id));
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,100 @@
+//! The request that changes the namespace.
+
+use serde::{Deserialize, Serialize};
+
+use super::{Inode, Location, ModificationTime, Owner};
+use crate::log::LeaseHandle;
+use crate::{FileKey, GroupId, InodeId, Version};
+
+/// The most preconditions in one [`ChangeOptions`].
+pub const MAX_PRECONDITIONS: usize = 4;
+/// The most leases in one [`ChangeNamespace`] request: two for each log group.
+pub const MAX_CHANGE_LEASES: usize = 2048;
+
+/// Returns the number of [`ChangeNamespace`] requests that have had a result so far.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetResultCount;
+
+/// Applies `change` at most once, and returns the inode that it created, moved, changed or removed.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ChangeNamespace {
+    /// Random, and the same in every attempt. The root group keeps the most recent results by this ID.
+    pub request_id: u128,
+    /// An answer to [`GetResultCount`] from before the first attempt. If the root group has discarded
+    /// any later result and does not know `request_id`, it answers `ResultExpired`.
+    pub known_result_count: u64,
+    pub change: NamespaceChange,
+    pub options: ChangeOptions,
+    /// The request fails with `Fenced` if one of these leases has ended before it arrives.
+    pub leases: Vec<(GroupId, LeaseHandle)>,
+}
+
+/// Missing parent directories of a new entry are created.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum NamespaceChange {
+    CreateFile {
+        location: Location,
+        exist_ok: bool,
+    },
+    CreateDirectory {
+        location: Location,
+        exist_ok: bool,
+    },
+    /// Moves a file or directory. An existing target gives `AlreadyExists` unless `replace` is set.
+    Rename {
+        source: Location,
+        target: Location,
+        replace: bool,
+    },
+    /// Removes a file or an empty directory.
+    Remove {
+        location: Location,
+    },
+    /// Creates `target`, in the log group of `source`, with the content of a pinned `version`.
+    CloneFile {
+        source: FileKey,
+        version: Version,
+        target: Location,
+    },
+    /// Sets the attributes that are not `None`.
+    SetAttributes {
+        location: Location,
+        mode: Option<u16>,
+        modified: Option<ModificationTime>,
+        owner: Option<Owner>,
+    },
+    /// Treats the file of `inode` as replaced at `location`, which need not exist, so that it becomes
+    /// a backup if it has tags. Fails with `NotFound` unless only a hold keeps that file. The other
+    /// attributes of `inode` apply only below feature level 4, where a removed file has no inode.
+    LinkBackup {
+        location: Location,
+        inode: Inode,
+    },
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct ChangeOptions {
+    /// The first one that does not hold determines the error.
+    pub preconditions: Vec<Precondition>,
+    /// Replaces the default mode of the inode that the change creates, but not of its parents.
+    pub creation_mode: Option<u16>,
+    /// The owner of the inode that the change creates, but not of its parents.
+    pub creation_owner: Option<Owner>,
+}
+
+/// What `location` must name at the moment when the root group applies a change.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Precondition {
+    pub location: Location,
+    pub expected: ExpectedEntry,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum ExpectedEntry {
+    /// Another inode, or none, gives `Conflict`.
+    Inode(InodeId),
+    /// A directory gives `IsADirectory`, and no entry `NotFound`.
+    AnyFile,
+    /// A file gives `NotADirectory`, and no entry `NotFound`.
+    AnyDirectory,
+}
