@@ -49,6 +49,13 @@ fn apply_command(map: &mut ClusterMap, command: &StorageCommand, new_epoch: Epoc
             require(stores_several_slots || may_take_slot(group, new_member, slot))?;
             members[slot] = new_member;
             begin_epoch(group, new_epoch, members);
+            end_substitution(map, storage_group);
+        }
+        StorageCommand::SubstituteMember { storage_group, epoch, old_member, new_member } => {
+            let command =
+                StorageCommand::ReplaceMember { storage_group, epoch, old_member, new_member };
+            apply_command(map, &command, new_epoch)?;
+            find_group(map, storage_group, new_epoch)?.absent_member.get_or_insert(old_member);
         }
         StorageCommand::Rejoin { node } => {
             let groups = map.storage_groups.values_mut();
@@ -87,7 +94,23 @@ fn apply_command(map: &mut ClusterMap, command: &StorageCommand, new_epoch: Epoc
     Some(())
 }
 
-fn record_former_members(map: &mut ClusterMap, id: StorageGroupId, holders: Vec<NodeId>) {
+/// Forgets the absent member of a group once it is not active, or its failure domain has a member.
+fn end_substitution(map: &mut ClusterMap, id: StorageGroupId) {
+    let group = map.storage_groups.get_mut(&id).expect("the caller has found the group");
+    let get_domain = |node| Some(&map.nodes.get(&node)?.failure_domain);
+    group.absent_member.take_if(|&mut node| {
+        !map.nodes.get(&node).is_some_and(is_active_storage_node)
+            || group.current.members.iter().any(|&member| get_domain(member) == get_domain(node))
+    });
+}
+
+/// A node that has taken the name of a lost holder counts as a holder, because the disks of that
+/// holder may return to it.
+fn record_former_members(map: &mut ClusterMap, id: StorageGroupId, mut holders: Vec<NodeId>) {
+    let lost_holders = holders.iter().filter(|&&node| map.is_node_lost(node));
+    let lost_names = Vec::from_iter(lost_holders.filter_map(|id| Some(&map.nodes.get(id)?.name)));
+    let successors = map.nodes.iter().filter(|(_, info)| lost_names.contains(&&info.name));
+    holders.extend(successors.map(|(&node, _)| node));
     let group = map.storage_groups.get_mut(&id).expect("the caller has found the group");
     group.former_members.extend(holders);
     group
@@ -135,8 +158,10 @@ pub fn begin_epoch(group: &mut StorageGroup, epoch: Epoch, members: Vec<NodeId>)
 
 #[cfg(test)]
 mod tests {
+    use piecelog_proto::cluster::NodeState;
+
     use super::*;
-    use crate::storage_placement::tests::create_cluster;
+    use crate::storage_placement::tests::{create_cluster, get_node};
 
     const GROUP: StorageGroupId = StorageGroupId(0);
 
@@ -150,6 +175,25 @@ mod tests {
             assert_eq!((group.current.epoch, map.version), (epoch, epoch.0));
             assert_eq!(Vec::from_iter(group.previous.iter().map(|old| old.epoch)), [first_epoch]);
         }
+    }
+
+    #[test]
+    fn a_complete_change_records_a_lost_member_and_the_node_that_has_taken_its_name() {
+        let mut map = create_cluster(5, 5);
+        let StorageMembership { epoch, members } = map.storage_groups[&GROUP].current.clone();
+        let others = Vec::from_iter(map.nodes.keys().copied().filter(|id| !members.contains(id)));
+        let (storage_group, old_member, new_member) = (GROUP, members[0], others[0]);
+        get_node(&mut map, old_member.0).state = NodeState::Lost;
+        get_node(&mut map, others[1].0).name = map.nodes[&old_member].name.clone();
+        map.storage_groups.get_mut(&GROUP).unwrap().former_members = [new_member].into();
+        let command =
+            StorageCommand::ReplaceMember { storage_group, epoch, old_member, new_member };
+        let epoch = apply_storage_commands(&mut map, &[command]);
+        apply_storage_commands(
+            &mut map,
+            &[StorageCommand::CompleteChange { storage_group, epoch }],
+        );
+        assert_eq!(map.storage_groups[&GROUP].former_members, [old_member, others[1]].into());
     }
 
     #[test]

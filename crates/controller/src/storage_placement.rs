@@ -13,6 +13,7 @@ mod domains;
 mod pressure;
 mod slot_deficits;
 mod space;
+mod substitution;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -61,6 +62,7 @@ pub fn plan_storage_commands(
     let mut replicated =
         Planner::new(&map, &domains, RedundancyScheme::REPLICATED, expired_nodes, &mut plan);
     replicated.replace_leaving_members();
+    replicated.substitute_absent_members();
     if !can_code {
         replicated.convert_coded_groups();
     }
@@ -271,10 +273,20 @@ impl<'a, 'b> Planner<'a, 'b> {
         if !self.plan.commands.contains_key(&id)
             && let Some(new_member) = self.choose_replacement(id, group, old_member, reason)
         {
-            self.candidates.adjust_load(old_member, -group.get_weight());
-            self.candidates.adjust_load(new_member, group.get_weight());
-            self.plan.replace_member(id, group, old_member, new_member);
+            self.move_slot(id, group, old_member, new_member);
         }
+    }
+
+    fn move_slot(
+        &mut self,
+        id: StorageGroupId,
+        group: &StorageGroup,
+        old_member: NodeId,
+        new_member: NodeId,
+    ) {
+        self.candidates.adjust_load(old_member, -group.get_weight());
+        self.candidates.adjust_load(new_member, group.get_weight());
+        self.plan.replace_member(id, group, old_member, new_member);
     }
 
     fn choose_replacement(

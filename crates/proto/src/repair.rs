@@ -95,6 +95,13 @@ pub enum StorageCommand {
         storage_group: StorageGroupId,
         pressure: SpacePressure,
     },
+    /// Like `ReplaceMember`, but `old_member` keeps its copies until it takes a slot back.
+    SubstituteMember {
+        storage_group: StorageGroupId,
+        epoch: Epoch,
+        old_member: NodeId,
+        new_member: NodeId,
+    },
 }
 
 /// Lists the recipient's pieces of a group in ID order. It answers only once it has sealed every
@@ -150,6 +157,8 @@ pub struct RecentPieces {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct FetchStoredParts {
     pub epoch: Epoch,
+    /// Whether the recipient returns the parts as they are on its device, without verifying them.
+    pub is_unverified: bool,
     #[serde(with = "compact")]
     pub pieces: Vec<PieceId>,
 }

@@ -3,6 +3,7 @@
 //! The fault model allows one node at a time to lose durable data. An episode therefore damages at
 //! most one disk, unless all data is fully redundant. Transient faults may strike every machine.
 
+mod absent_disks;
 mod coded;
 mod disks;
 mod former_members;
@@ -72,6 +73,9 @@ pub enum Episode {
     /// One of a node's two disks dies or becomes read-only, while it runs or before it starts. The
     /// status must report it, and its pieces must regain full redundancy.
     FailedDataDirectory,
+    /// Three nodes start while their second disks are dead or hang. Under transient faults, one of them
+    /// is removed, and then the disks return.
+    AbsentDisks,
     /// The groups move to new nodes while a member is stopped. The new nodes crash just after the
     /// groups were assigned back, and the stopped member returns.
     FormerMemberReturns,
@@ -112,6 +116,7 @@ impl Episode {
             Self::OverwritesFillDisks => script.fill_disks_with_overwrites().await?,
             Self::FullClusterGrowth => script.add_nodes_to_full_cluster().await?,
             Self::FailedDataDirectory => script.fail_data_directory().await?,
+            Self::AbsentDisks => script.start_without_disks().await?,
             Self::FormerMemberReturns => script.return_former_member().await?,
             Self::Recovery => unreachable!("`run_seed` runs this episode in place of the workload"),
             Self::OverwritesUnderLoad => script.fill_disks_under_load().await?,

@@ -75,6 +75,7 @@ define_tests! {
     added_nodes_relieve_a_full_cluster: Some(Episode::FullClusterGrowth), 4;
     the_pieces_of_a_failed_disk_regain_their_redundancy: Some(Episode::FailedDataDirectory), 4;
     two_recoveries_reuse_no_version_and_keep_what_the_survivor_knew: Some(Episode::Recovery), 20;
+    nodes_that_start_without_a_disk_lose_no_piece: Some(Episode::AbsentDisks), 4;
     a_former_member_revives_no_group: Some(Episode::FormerMemberReturns), 4;
 }
 

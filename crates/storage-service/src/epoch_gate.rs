@@ -7,6 +7,7 @@
 use std::sync::OnceLock;
 
 use parking_lot::Mutex;
+use piecelog_controller::storage_placement::is_active_storage_node;
 use piecelog_proto::{Epoch, NodeId, RpcError, StorageGroupId, format_error};
 use piecelog_rpc::ClusterRouter;
 use rustc_hash::FxHashMap;
@@ -109,10 +110,12 @@ impl EpochGate {
         let entered_epochs = self.entered_epochs.lock();
         let has_rejoined = self.first_epoch.get().is_some();
         let map = self.cluster_router.get_map();
+        let is_active = map.nodes.get(&self.node_id).is_some_and(is_active_storage_node);
         let is_obsolete = map.storage_groups.get(&storage_group).is_some_and(|group| {
             group.current.epoch == epoch
                 && entered_epochs.get(&storage_group) <= Some(&epoch)
                 && !group.list_assigned_parts(self.node_id).any(|assigned| assigned == slot)
+                && !(is_active && group.absent_member == Some(self.node_id))
                 // A lost holder may be this node's earlier identity, whose parts the group can use.
                 && !group.list_holders().into_iter().any(|holder| map.is_node_lost(holder))
         });

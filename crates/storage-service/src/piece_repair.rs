@@ -63,6 +63,8 @@ pub enum Step {
     Copy(NodeId),
     /// Compute the part from the returned shards, and store it if it matches its checksums.
     Decode,
+    /// The piece cannot be recovered. Store the corrupt part of this former member as it is.
+    CopyCorrupt(NodeId),
     /// The piece is dead, beyond repair, or on too few members to have been acknowledged. If an
     /// upload of it is still in progress, the next member to receive it lists it again.
     Skip,
@@ -72,6 +74,7 @@ pub enum Step {
 
 pub struct PieceRepair<'a> {
     group: &'a StorageGroup,
+    own_id: NodeId,
     pub target: Part,
     /// All holders of `group`, in order of preference.
     holders: &'a [NodeId],
@@ -82,9 +85,14 @@ pub struct PieceRepair<'a> {
 }
 
 impl<'a> PieceRepair<'a> {
-    pub fn new(group: &'a StorageGroup, target: Part, holders: &'a [NodeId]) -> Self {
+    pub fn new(
+        group: &'a StorageGroup,
+        own_id: NodeId,
+        target: Part,
+        holders: &'a [NodeId],
+    ) -> Self {
         let (postponed_holders, answers) = Default::default();
-        Self { group, target, holders, postponed_holders, answers, inconsistent_count: 0 }
+        Self { group, own_id, target, holders, postponed_holders, answers, inconsistent_count: 0 }
     }
 
     /// Asks `holder`, whose disk may hang, only if the parts of all others do not suffice.
@@ -115,16 +123,20 @@ impl<'a> PieceRepair<'a> {
         let is_preferred = |node: &NodeId| !self.postponed_holders.contains(node);
         let has_preferred = unasked.clone().any(|node| is_preferred(&node));
         let unasked = unasked.filter(|node| is_preferred(node) || !has_preferred);
-        let has_target = |&node: &NodeId| {
-            self.group.list_assigned_parts(node).any(|slot| slot == self.target.get_slot())
-        };
+        let has_target = |&node: &NodeId| self.has_part(node, self.target.get_slot());
         let sources = match unasked.clone().find(has_target) {
             Some(holder) => vec![holder],
             None => unasked.take(missing_count.max(1)).collect(),
         };
         if !sources.is_empty() {
             Step::Ask(sources)
-        } else if self.is_absence_proven() && !self.needs_former_member() {
+        } else if !self.is_absence_proven() {
+            Step::Defer
+        } else if let Some(holder) =
+            self.list_needed_former_members().find(|&node| self.can_take_corrupt_part(node))
+        {
+            Step::CopyCorrupt(holder)
+        } else if self.list_needed_former_members().all(|node| self.has_moved_corrupt_part(node)) {
             Step::Skip
         } else {
             Step::Defer
@@ -151,16 +163,43 @@ impl<'a> PieceRepair<'a> {
         })
     }
 
-    /// Returns whether the unreadable parts may still save the piece, but not after completion. That
-    /// drops the unreadable parts of former members, and in a conversion also their valid shards.
-    fn needs_former_member(&self) -> bool {
+    /// Returns the former members whose parts may still save the piece, together with the unreadable
+    /// ones: those with an unreadable part, and in a conversion also those with a valid shard. Readers
+    /// do not ask them after completion.
+    fn list_needed_former_members(&self) -> impl Iterator<Item = NodeId> {
         let corrupt_count = self.answers.values().filter(|answer| answer.is_corrupt).count();
-        corrupt_count >= self.count_missing_shards().max(1)
-            && self.answers.iter().any(|(holder, answer)| {
-                !self.group.current.members.contains(holder)
-                    && (answer.is_corrupt
-                        || (!answer.parts.is_empty() && self.target == Part::Copy))
-            })
+        let may_recover = corrupt_count >= self.count_missing_shards().max(1);
+        let answers = self.answers.iter().filter(move |(holder, answer)| {
+            may_recover
+                && !self.group.current.members.contains(holder)
+                && (answer.is_corrupt || (!answer.parts.is_empty() && self.target == Part::Copy))
+        });
+        answers.map(|(&holder, _)| holder)
+    }
+
+    /// Returns whether `former_member` has a corrupt record of the target, and the node has none.
+    fn can_take_corrupt_part(&self, former_member: NodeId) -> bool {
+        self.is_corrupt(former_member)
+            && self.has_part(former_member, self.target.get_slot())
+            && !self.is_corrupt(self.own_id)
+    }
+
+    /// Returns whether the corrupt part of `former_member` has a corrupt equivalent on a member.
+    fn has_moved_corrupt_part(&self, former_member: NodeId) -> bool {
+        let has_equivalent = |&member: &NodeId| {
+            let slot = Part::find_expected(self.group, member).and_then(Part::get_slot);
+            self.is_corrupt(member) && self.has_part(former_member, slot)
+        };
+        self.is_corrupt(former_member) && self.group.current.members.iter().any(has_equivalent)
+    }
+
+    fn is_corrupt(&self, holder: NodeId) -> bool {
+        self.answers.get(&holder).is_some_and(|answer| answer.is_corrupt)
+    }
+
+    /// Returns whether a listed epoch assigns the part of `slot` to `holder`.
+    fn has_part(&self, holder: NodeId, slot: Option<u8>) -> bool {
+        self.group.list_assigned_parts(holder).any(|assigned| assigned == slot)
     }
 
     /// Returns the slot and the data count of each returned shard.
@@ -194,7 +233,7 @@ mod tests {
         let mut group = StorageGroup::new(RedundancyScheme::CODED, Epoch(1), members);
         begin_epoch(&mut group, Epoch(2), [6, 1, 2, 3, 4, 5].map(NodeId).into());
         let (target, holders) = (Part::Shard { slot: 0, data_count: 4 }, group.list_holders());
-        let mut repair = PieceRepair::new(&group, target, &holders);
+        let mut repair = PieceRepair::new(&group, NodeId(6), target, &holders);
         assert_eq!(record_absence(&mut repair, 6, INTACT), ask_nodes(&[0]));
         test(&mut repair);
     }
@@ -264,7 +303,7 @@ mod tests {
     }
 
     #[test]
-    fn an_unreadable_shard_of_a_former_member_is_awaited_if_it_would_save_the_piece() {
+    fn an_unreadable_shard_of_a_former_member_is_moved_if_it_would_save_the_piece() {
         run_repair(|repair| {
             record_three_shards(repair);
             repair.record_answer(
@@ -272,7 +311,16 @@ mod tests {
                 Answer { listing: INTACT, parts: vec![], is_corrupt: true },
             );
             record_absence(repair, 4, INTACT);
-            assert_eq!(record_absence(repair, 5, Listing::Damaged), Step::Defer);
+            assert_eq!(record_absence(repair, 5, Listing::Damaged), Step::CopyCorrupt(NodeId(0)));
+            // The member of another slot waits until the shard has been moved.
+            (repair.own_id, repair.target) = (NodeId(4), Part::Shard { slot: 4, data_count: 4 });
+            assert_eq!(repair.plan_step(), Step::Defer);
+            repair.record_answer(
+                NodeId(6),
+                Answer { listing: INTACT, parts: vec![], is_corrupt: true },
+            );
+            assert_eq!(repair.plan_step(), Step::Skip);
+            record_absence(repair, 6, INTACT);
             assert_eq!(record_absence(repair, 3, INTACT), Step::Skip);
         });
     }
@@ -284,7 +332,7 @@ mod tests {
         group.scheme = RedundancyScheme::REPLICATED;
         begin_epoch(&mut group, Epoch(2), [0, 1, 2].map(NodeId).into());
         let holders = group.list_holders();
-        let repair = &mut PieceRepair::new(&group, Part::Copy, &holders);
+        let repair = &mut PieceRepair::new(&group, NodeId(1), Part::Copy, &holders);
         repair
             .record_answer(NodeId(0), Answer { listing: INTACT, parts: vec![], is_corrupt: true });
         (1..=3).for_each(|slot| drop(record_shard(repair, slot.into(), slot)));

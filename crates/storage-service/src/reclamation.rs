@@ -15,7 +15,7 @@ use futures::future::join;
 use piecelog_proto::reclamation::{
     GetPieceStates, ListDeadPieces, MAX_PIECES_PER_QUERY, PieceState,
 };
-use piecelog_proto::{GroupId, LeaseId, PieceId, RpcError, Sequence, StorageGroupId};
+use piecelog_proto::{GroupId, LeaseId, PieceId, RpcError, Sequence, StorageGroupId, require};
 use tokio::time::Instant;
 
 use self::deletion_gate::DeletionGate;
@@ -58,7 +58,10 @@ pub async fn query_piece_states(
     let replica = node.choose_log_replica(group)?;
     let states = node.cluster_router.call_member(replica, &request, QUERY_TIMEOUT).await?;
     let (state_count, piece_count) = (states.len(), request.pieces.len());
-    assert_eq!(state_count, piece_count, "each piece has a state of its own (I6)");
+    require!(
+        state_count == piece_count,
+        "{replica} sent {state_count} states for {piece_count} pieces"
+    );
     Ok(states)
 }
 

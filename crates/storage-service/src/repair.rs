@@ -53,7 +53,7 @@ pub async fn repair_pieces(
     let start_index = holders.iter().position(|&holder| holder == first_source).unwrap_or(0);
     holders.rotate_left(start_index);
     holders.extend(former_members.iter().filter(|&&id| group.find_slot(id).is_none()));
-    let mut batch = Batch::new(&map, origin, group, target, &holders, pieces);
+    let mut batch = Batch::new(&map, node.id, origin, group, target, &holders, pieces);
     for (&id, PendingPiece { repair, .. }) in &mut batch.pending {
         if node.store.is_on_failed_disk(id) {
             repair.postpone_holder(node.id);
@@ -64,7 +64,7 @@ pub async fn repair_pieces(
         let byte_count = batch.run_round(node).await;
         let results = Vec::from_iter(batch.recovered.drain(..).map(|piece| {
             assert_eq!(Part::from(piece.shard), target, "a node stores only its own slot (I8)");
-            submit_part(node, piece, storage_group, group.current.epoch)
+            submit_part(node, piece, storage_group, group.current.epoch, PutCause::Repair)
         }));
         let cost_bytes = byte_count + results.len() * PIECE_COST_BYTES;
         node.repair_throttle.consume_bytes(start_time, cost_bytes).await;
@@ -73,7 +73,38 @@ pub async fn repair_pieces(
         }
         node.repaired_bytes.fetch_add(byte_count as u64, Relaxed);
     }
+    let (epoch, mut failed_holders) = (group.current.epoch, BTreeSet::new());
+    for (id, holder) in batch.corrupt_parts {
+        let start_time = Instant::now();
+        let part = match failed_holders.contains(&holder) {
+            true => None,
+            false => fetch_corrupt_part(node, holder, origin, epoch, id, target).await,
+        };
+        let Some(part) = part else {
+            failed_holders.insert(holder);
+            batch.deferred.push((id, Deferral::Required));
+            continue;
+        };
+        tracing::warn!(piece = %id, %holder, "moving a corrupt part that cannot be repaired");
+        node.repair_throttle.consume_bytes(start_time, part.data.len() + PIECE_COST_BYTES).await;
+        wait_for_put(node, submit_part(node, part, storage_group, epoch, PutCause::CorruptPart))
+            .await?;
+    }
     Ok(batch.deferred)
+}
+
+/// Returns `None` if the device of `holder` returns no data, which may be transient.
+async fn fetch_corrupt_part(
+    node: &StorageNode,
+    holder: NodeId,
+    origin: StorageGroupId,
+    epoch: Epoch,
+    piece: PieceId,
+    target: Part,
+) -> Option<Piece> {
+    let request = FetchStoredParts { epoch, is_unverified: true, pieces: vec![piece] };
+    let results = fetch_from_holder(node, holder, origin, request).await.ok()?.results.pop()?;
+    results.into_iter().flatten().find(|part| target == part.shard.into())
 }
 
 fn submit_part(
@@ -81,10 +112,11 @@ fn submit_part(
     part: Piece,
     storage_group: StorageGroupId,
     epoch: Epoch,
+    cause: PutCause,
 ) -> oneshot::Receiver<Result<(), RpcError>> {
     let (sender, receiver) = oneshot::channel();
     let completion = |result| drop(sender.send(result));
-    node.store_piece(part, storage_group, epoch, PutCause::Repair, completion);
+    node.store_piece(part, storage_group, epoch, cause, completion);
     receiver
 }
 
@@ -113,7 +145,7 @@ pub async fn recover_copy(
     let map = node.cluster_router.get_map();
     let group = map.storage_groups.get(&map.locate_piece(origin, piece))?;
     let holders = group.list_holders();
-    let batch = Batch::new(&map, origin, group, Part::Copy, &holders, &[piece]);
+    let batch = Batch::new(&map, node.id, origin, group, Part::Copy, &holders, &[piece]);
     batch.recover_part(node).await
 }
 
@@ -135,11 +167,16 @@ pub async fn restore_chunks(
         .filter(|group| Part::find_expected(group, node.id) == Some(target))
         .ok_or(RpcError::StaleMap)?;
     let holders = group.list_holders();
-    let batch = Batch { live_chunks, ..Batch::new(&map, origin, group, target, &holders, &[id]) };
+    let batch =
+        Batch { live_chunks, ..Batch::new(&map, node.id, origin, group, target, &holders, &[id]) };
     let Some(source) = batch.recover_part(node).await else { return Ok(()) };
     node.repair_throttle.consume_bytes(start_time, source.data.len() + PIECE_COST_BYTES).await;
     let part = merge_parts(old_part, &source);
-    wait_for_put(node, submit_part(node, part, storage_group, group.current.epoch)).await
+    wait_for_put(
+        node,
+        submit_part(node, part, storage_group, group.current.epoch, PutCause::Repair),
+    )
+    .await
 }
 
 /// Fills the released chunks of `part` from `source`, which is the same copy or shard.
@@ -173,6 +210,8 @@ struct Batch<'a> {
     /// A part that has released one of these chunks counts as corrupt.
     live_chunks: ChunkRanges,
     recovered: Vec<Piece>,
+    /// The pieces whose corrupt part must be moved, each with its holder.
+    corrupt_parts: Vec<(PieceId, NodeId)>,
     deferred: Vec<(PieceId, Deferral)>,
 }
 
@@ -184,6 +223,7 @@ struct PendingPiece<'a> {
 impl<'a> Batch<'a> {
     fn new(
         map: &'a ClusterMap,
+        own_id: NodeId,
         origin: StorageGroupId,
         group: &'a StorageGroup,
         target: Part,
@@ -191,10 +231,10 @@ impl<'a> Batch<'a> {
         pieces: &[PieceId],
     ) -> Self {
         let pending = pieces.iter().map(|&id| {
-            let repair = PieceRepair::new(group, target, holders);
+            let repair = PieceRepair::new(group, own_id, target, holders);
             (id, PendingPiece { repair, parts: Vec::new() })
         });
-        let (failed_holders, live_chunks, recovered, deferred) = Default::default();
+        let (failed_holders, live_chunks, recovered, corrupt_parts, deferred) = Default::default();
         Self {
             map,
             origin,
@@ -203,6 +243,7 @@ impl<'a> Batch<'a> {
             failed_holders,
             live_chunks,
             recovered,
+            corrupt_parts,
             deferred,
         }
     }
@@ -221,7 +262,7 @@ impl<'a> Batch<'a> {
         let (storage_group, epoch) = (self.origin, self.group.current.epoch);
         let requests = self.plan_requests(node.id);
         let calls = requests.iter().map(|(&holder, pieces)| {
-            let request = FetchStoredParts { epoch, pieces: pieces.clone() };
+            let request = FetchStoredParts { epoch, is_unverified: false, pieces: pieces.clone() };
             fetch_from_holder(node, holder, storage_group, request)
         });
         let mut byte_count = 0;
@@ -298,6 +339,7 @@ impl<'a> Batch<'a> {
                 Step::Skip if repair.may_be_recoverable() => {
                     self.deferred.push((id, Deferral::Optional))
                 }
+                Step::CopyCorrupt(holder) => self.corrupt_parts.push((id, holder)),
                 Step::Skip => {}
                 Step::Defer => self.deferred.push((id, Deferral::Required)),
             }

@@ -223,7 +223,11 @@ impl Synchronizer {
 
     /// Returns whether the disks that `peer` lacked during its listing have returned or are lost.
     async fn has_absence_ended(&self, peer: NodeId) -> bool {
-        let request = FetchStoredParts { epoch: self.membership.epoch, pieces: Vec::new() };
+        let request = FetchStoredParts {
+            epoch: self.membership.epoch,
+            is_unverified: false,
+            pieces: Vec::new(),
+        };
         self.has_partial_listing(peer)
             && self.is_changing()
             && (fetch_from_holder(&self.node, peer, self.storage_group, request).await)

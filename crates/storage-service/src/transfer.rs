@@ -39,7 +39,7 @@ pub async fn fetch_from_holder(
 ) -> Result<Transfer, RpcError> {
     if holder == node.id {
         let listing = node.get_listing_scope(request.epoch).into();
-        let results = read_batch(node, &request.pieces).await?;
+        let results = read_batch(node, &request).await?;
         return Ok(Transfer { listing, results, byte_count: 0 });
     }
     let (router, deadline) = (&node.cluster_router, Instant::now() + TRANSFER_TIMEOUT);
@@ -57,12 +57,12 @@ pub async fn fetch_from_holder(
 
 pub async fn serve_stored_parts(
     node: Arc<StorageNode>,
-    FetchStoredParts { epoch, pieces }: FetchStoredParts,
+    request: FetchStoredParts,
 ) -> Result<(StoredParts, Vec<Bytes>), RpcError> {
     // The seal must precede the reads.
-    let (scope, mut payload) = (node.get_listing_scope(epoch), Vec::new());
+    let (scope, mut payload) = (node.get_listing_scope(request.epoch), Vec::new());
     let mut parts = Vec::new();
-    for results in read_batch(&node, &pieces).await? {
+    for results in read_batch(&node, &request).await? {
         let pack = |result: Result<_, _>| Some(pack_part(result.ok()?, &mut payload));
         parts.push(results.into_iter().map(pack).collect());
     }
@@ -70,16 +70,24 @@ pub async fn serve_stored_parts(
 }
 
 /// Reads all parts of the prefix of `pieces` that fills one transfer batch.
-async fn read_batch(node: &StorageNode, pieces: &[PieceId]) -> Result<Vec<PartResults>, RpcError> {
-    let (pieces, _permit) = admit_batch(node, pieces).await?;
-    let results = join_all(pieces.iter().map(|&id| read_parts(node, id))).await;
+async fn read_batch(
+    node: &StorageNode,
+    request: &FetchStoredParts,
+) -> Result<Vec<PartResults>, RpcError> {
+    let (pieces, _permit) = admit_batch(node, &request.pieces).await?;
+    let results =
+        join_all(pieces.iter().map(|&id| read_parts(node, id, request.is_unverified))).await;
     results.into_iter().map(check_resources).collect()
 }
 
-async fn read_parts(node: &StorageNode, id: PieceId) -> PartResults {
+async fn read_parts(node: &StorageNode, id: PieceId, is_unverified: bool) -> PartResults {
+    let read_part = async |part| match is_unverified {
+        true => node.store.read_corrupt_part(part).await,
+        false => node.store.read_piece(part).await,
+    };
     loop {
         let parts = node.store.list_parts(id).into_iter();
-        let results = join_all(parts.map(|part| node.store.read_piece(part.get_part_id()))).await;
+        let results = join_all(parts.map(|part| read_part(part.get_part_id()))).await;
         // A copy may have replaced a shard since the listing.
         if !results.contains(&Err(PieceError::NotFound)) {
             return results;

@@ -199,7 +199,11 @@ impl Catalog {
 
     pub fn remove_container(&mut self, id: ContainerId) -> Container {
         let container = self.containers.remove(&id).expect("the container is registered");
-        assert_eq!(container.live_bytes, 0, "{:?} holds live pieces", container.name);
+        assert_eq!(
+            container.live_bytes, 0,
+            "{:?} is discarded with live pieces (I6)",
+            container.name
+        );
         self.layouts.remove(&id);
         container
     }

@@ -24,7 +24,8 @@ use crate::cleaner::Cleaner;
 use crate::disk::Disk;
 use crate::disk_list::{DiskEntry, DiskList, DiskListFile};
 use crate::health::{
-    is_disk_failure, mark_pieces, monitor_disk, report_slow_opening, report_unusable_disk,
+    check_hole_punching, is_disk_failure, mark_pieces, monitor_disk, report_slow_opening,
+    report_unusable_disk,
 };
 use crate::recovery::recover_disk;
 use crate::space_manager::SpaceManager;
@@ -158,6 +159,11 @@ impl DiskSet {
     ) -> io::Result<()> {
         let Self { environment, catalog, .. } = &**self;
         let (disk, names) = Disk::open(environment, path, self.options.clone()).await?;
+        match check_hole_punching(&disk).await {
+            // The stored pieces must stay available.
+            Err(error) if !names.is_empty() => tracing::error!(%error, "drain this node"),
+            result => result?,
+        }
         let stored_list = DiskListFile::read(&disk).await?;
         let volumes = recover_disk(&disk, names, catalog, &self.step_count).await;
         let volumes = volumes.inspect_err(|error| {

@@ -3,15 +3,16 @@
 //! Nothing is deleted: the pieces count as corrupt until a peer's data replaces them, and those that
 //! are still readable are served meanwhile. A disk that works again returns to service.
 
-use std::io;
 use std::path::Path;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
+use std::{io, iter};
 
 use parking_lot::Mutex;
+use piecelog_proto::checksum::CHUNK_BYTES;
 use piecelog_proto::disks::DiskStatus;
 use piecelog_runtime::{OpenMode, Task};
 use piecelog_segment::read_with_retries;
@@ -206,6 +207,31 @@ async fn probe_disk(disk: &Disk) -> io::Result<()> {
         count_if_slow(health, read_with_retries(&*file, 0, PROBE_FILE.len())).await
     };
     round_trip.await.and(file_system.remove_file(&path).await)
+}
+
+/// Fails with `Unsupported` if the file system cannot return parts of a file, as trimming needs. Any
+/// other error is left to the probes.
+pub(crate) async fn check_hole_punching(disk: &Disk) -> io::Result<()> {
+    let (file_system, path) =
+        (disk.environment.file_system(), disk.directory.path().join(PROBE_FILE));
+    let Ok(file) = file_system.open_file(&path, OpenMode::Create).await else { return Ok(()) };
+    let result = file.deallocate_ranges(iter::once(0..CHUNK_BYTES as u64).collect()).await;
+    file_system.remove_file(&path).await.ok();
+    match result {
+        Err(error)
+            if matches!(
+                error.kind(),
+                io::ErrorKind::Unsupported | io::ErrorKind::PermissionDenied
+            ) =>
+        {
+            let message = format!(
+                "the file system of {disk} cannot punch holes ({error}), so it would keep the space \
+                 of deleted pieces: use one that can, such as ext4 or XFS"
+            );
+            Err(io::Error::new(io::ErrorKind::Unsupported, message))
+        }
+        _ => Ok(()),
+    }
 }
 
 /// Lets the completion of `operation` restart the timeouts of [`limit_operation`].

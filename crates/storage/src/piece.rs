@@ -61,6 +61,9 @@ pub enum PutCause {
     Upload,
     Image,
     Repair,
+    /// Moves a part that cannot be repaired, so that its intact chunks stay readable. The put does not
+    /// verify the data, replaces nothing, and marks the part as corrupt.
+    CorruptPart,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -92,7 +95,7 @@ impl Piece {
         PartId { piece: self.id, slot: self.shard.map(|shard| shard.slot) }
     }
 
-    pub(crate) fn validate(&self) -> Result<()> {
+    pub(crate) fn validate(&self, cause: PutCause) -> Result<()> {
         let (id, length) = (self.id, self.data.len());
         if length > MAX_PIECE_BYTES {
             return Err(format_error!(
@@ -115,7 +118,7 @@ impl Piece {
         let is_intact = chunks.all(|(index, (chunk, &checksum))| {
             self.released.contains(index) || compute_checksum(chunk) == checksum
         });
-        if !is_intact || self.checksums.len() != chunk_count {
+        if !(is_intact || cause == PutCause::CorruptPart) || self.checksums.len() != chunk_count {
             return Err(format_error!(Corruption, "piece {id} does not match its checksums"));
         }
         Ok(())
@@ -155,7 +158,7 @@ impl From<PutCause> for WriteCause {
         match cause {
             PutCause::Upload => Self::Upload,
             PutCause::Image => Self::Image,
-            PutCause::Repair => Self::Repair,
+            PutCause::Repair | PutCause::CorruptPart => Self::Repair,
         }
     }
 }
@@ -178,14 +181,15 @@ impl PieceInfo {
     }
 
     /// Returns whether `new` is a part of the same piece. No shard follows a copy, because no
-    /// replicated group becomes coded.
-    pub(crate) fn accepts_part(&self, new: &Self) -> bool {
+    /// replicated group becomes coded. The digest of a corrupt part may be wrong.
+    pub(crate) fn accepts_part(&self, new: &Self, is_corrupt: bool) -> bool {
         let has_same_shape = match (self.shard, new.shard) {
             (Some(shard), Some(new_shard)) => new_shard == Shard { slot: new_shard.slot, ..shard },
             (Some(shard), None) => shard.piece_length == new.length,
             (None, new_shard) => new_shard.is_none() && self.length == new.length,
         };
-        let has_comparable_digests = self.shard == new.shard && self.digest.min(new.digest) > 0;
+        let has_comparable_digests =
+            !is_corrupt && self.shard == new.shard && self.digest.min(new.digest) > 0;
         has_same_shape
             && self.storage_group == new.storage_group
             && (!has_comparable_digests || self.digest == new.digest)

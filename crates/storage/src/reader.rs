@@ -26,6 +26,8 @@ pub(crate) enum ReadSource {
     /// The page cache and the open files, where they have the data.
     Cache,
     Device,
+    /// Like `Device`, but chunks that do not match their checksums are returned too.
+    UnverifiedDevice,
 }
 
 #[derive(Clone)]
@@ -45,6 +47,10 @@ impl SpanRead {
             Self { source: ReadSource::Cache, piece, span, released: ChunkRanges::default() };
         read.released = catalog.list_released(&piece, read.get_chunks());
         read
+    }
+
+    pub fn needs_verification(&self) -> bool {
+        !matches!(self.source, ReadSource::UnverifiedDevice)
     }
 
     /// Returns the indexes of the chunks that touch the span.
@@ -146,7 +152,9 @@ async fn open_container(
     let id = reads[0].piece.location.container;
     let file = match reads[0].source {
         ReadSource::Cache => disk.open_file(*name).await?,
-        ReadSource::Device => disk.open_uncached_file(&disk.build_path(*name)).await?,
+        ReadSource::Device | ReadSource::UnverifiedDevice => {
+            disk.open_uncached_file(&disk.build_path(*name)).await?
+        }
     };
     let catalog = catalog.lock();
     if !catalog.containers.contains_key(&id) {
@@ -169,7 +177,9 @@ async fn read_file(
         }
     };
     match reads[0].source {
-        ReadSource::Cache => container.disk.health.limit_read(read).await,
+        ReadSource::Cache | ReadSource::UnverifiedDevice => {
+            container.disk.health.limit_read(read).await
+        }
         ReadSource::Device => container.disk.health.limit_verification(read).await,
     }
 }

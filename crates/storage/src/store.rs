@@ -230,6 +230,22 @@ impl PieceStore {
         }
     }
 
+    /// Reads a whole part from the device as it is, with chunks that may not match their checksums.
+    /// Only a put with [`PutCause::CorruptPart`] accepts the result.
+    pub async fn read_corrupt_part(&self, id: PartId) -> Result<Piece, PieceError> {
+        loop {
+            let part = self.catalog.lock().index().get(id).ok_or(PieceError::NotFound)?;
+            let result =
+                read_pieces(&self.catalog, &[part], ReadSource::UnverifiedDevice).await.remove(0);
+            // No checksum shows that the space was reused during the read.
+            match result {
+                Ok(piece) if self.catalog.lock().is_current(&part) => return Ok(piece),
+                Err(ReadError::Failed(error)) => return Err(error),
+                Ok(_) | Err(ReadError::Moved) => {}
+            }
+        }
+    }
+
     /// Reads a whole piece from the device, and fails unless a restart would find it. The metadata of
     /// its file is verified too, unless that has happened since `min_time`.
     pub async fn verify_piece(&self, id: PartId, min_time: Instant) -> Result<Piece, PieceError> {

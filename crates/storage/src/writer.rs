@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 use std::{io, iter};
 
+use itertools::izip;
 use parking_lot::Mutex;
 use piecelog_proto::{RpcError, format_error};
 use piecelog_runtime::Task;
@@ -47,7 +48,7 @@ enum QueueKind {
 impl QueueKind {
     fn select(piece: &Piece, cause: PutCause, options: &StoreOptions) -> Self {
         match cause {
-            PutCause::Image | PutCause::Repair => Self::Background,
+            PutCause::Image | PutCause::Repair | PutCause::CorruptPart => Self::Background,
             _ if is_large(piece, options) => Self::LargePieces,
             _ if needs_volume(piece, options) => Self::MediumPieces,
             _ => Self::SmallPieces,
@@ -114,7 +115,7 @@ impl Writers {
     }
 
     pub fn submit_put(&self, piece: Piece, cause: PutCause, completion: Completion) {
-        if let Err(error) = piece.validate() {
+        if let Err(error) = piece.validate(cause) {
             return completion(Err(error.into()));
         }
         let info = piece.compute_info();
@@ -152,7 +153,8 @@ impl Admission {
             let catalog = catalog.lock();
             let stored_infos = catalog.index().list_parts(id.piece).map(|part| part.info);
             let mut known_infos = stored_infos.chain(self.pending_pieces.get(&id).map(|put| put.0));
-            if !known_infos.all(|known_info| known_info.accepts_part(&info)) {
+            if !known_infos.all(|known_info| known_info.accepts_part(&info, catalog.is_corrupt(id)))
+            {
                 return Err(format_error!(
                     InvalidArgument,
                     "piece {} already exists with different checksums or in another storage group",
@@ -166,7 +168,7 @@ impl Admission {
                     let released = catalog.list_released(&stored, 0..stored.info.count_chunks());
                     released != piece.released && released.union(&piece.released) == released
                 };
-                if !catalog.is_corrupt(id) && !restores_chunks {
+                if cause == PutCause::CorruptPart || !(catalog.is_corrupt(id) || restores_chunks) {
                     return Ok(None);
                 }
             }
@@ -264,27 +266,31 @@ impl Writer {
     }
 
     async fn run_jobs(&mut self, jobs: &mut Vec<Job>) {
-        let (mut puts, mut barriers) = ([(); 2].map(|()| (Vec::new(), Vec::new())), Vec::new());
+        let (mut puts, mut barriers) =
+            ([(); 2].map(|()| (Vec::new(), Vec::new(), Vec::new())), Vec::new());
         for job in jobs.drain(..) {
             match job {
                 Job::Put(piece, cause, completion) => {
-                    let (pieces, completions) =
+                    let (pieces, causes, completions) =
                         &mut puts[usize::from(needs_volume(&piece, &self.appender.disk.options))];
                     pieces.push(piece);
-                    completions.push((cause, completion));
+                    causes.push(cause);
+                    completions.push(completion);
                 }
                 Job::Flush(barrier) => barriers.push(barrier),
             }
         }
-        for (mut pieces, mut completions) in puts {
+        for (mut pieces, mut causes, mut completions) in puts {
             while !pieces.is_empty() {
-                let result = self.commit_batch(&pieces).await;
+                let result = self.commit_batch(&pieces, &causes).await;
                 let piece_count = *result.as_ref().unwrap_or(&pieces.len());
                 self.release_pieces(&pieces[..piece_count]);
                 let result = result.map(drop).map_err(|error| self.record_failure(&error));
-                for (piece, (cause, complete)) in
-                    pieces.drain(..piece_count).zip(completions.drain(..piece_count))
-                {
+                for (piece, cause, complete) in izip!(
+                    pieces.drain(..piece_count),
+                    causes.drain(..piece_count),
+                    completions.drain(..piece_count)
+                ) {
                     if result.is_ok() {
                         self.appender.disk.count_write(cause.into(), piece.count_retained_bytes());
                     }
@@ -298,13 +304,18 @@ impl Writer {
     }
 
     /// Makes a prefix of `pieces` durable and visible, and returns its length.
-    async fn commit_batch(&mut self, pieces: &[Piece]) -> io::Result<usize> {
+    async fn commit_batch(&mut self, pieces: &[Piece], causes: &[PutCause]) -> io::Result<usize> {
         let stored_pieces = self.appender.append_batch(pieces, Destination::Volumes).await?;
         let mut catalog = self.catalog.lock();
-        for (stored, piece) in stored_pieces.iter().zip(pieces) {
+        for (stored, piece, &cause) in izip!(&stored_pieces, pieces, causes) {
             let (actual, expected) = (stored.info.get_part_id(), piece.get_part_id());
             assert_eq!(actual, expected, "a put is acknowledged only for a synced record (I7)");
-            catalog.insert_piece(*stored);
+            if cause != PutCause::CorruptPart {
+                catalog.insert_piece(*stored);
+            } else if catalog.index().get(actual).is_none() {
+                catalog.insert_absent_piece(*stored);
+                catalog.mark_corrupt(stored);
+            }
         }
         Ok(stored_pieces.len())
     }

@@ -71,6 +71,29 @@ fn disks_are_added_and_replaced_under_load() {
 }
 
 #[test]
+fn groups_wait_for_disks_that_all_members_lack_until_those_are_declared_lost() {
+    let mut cluster = TestCluster::start();
+    let disks = [0, 1, 2].map(|index| cluster.get_local_path(&format!("disk-{index}")));
+    for (index, disk) in disks.iter().enumerate() {
+        edit_config(&cluster, index, |config| config.data_directories.push(disk.into()));
+        restart_node(&mut cluster, index, |_| {});
+    }
+    (0..3).for_each(|index| cluster.stop_node(index).unwrap());
+    disks.iter().for_each(|disk| fs::remove_dir_all(disk).unwrap());
+    (0..3).for_each(|index| _ = cluster.start_node(index).unwrap());
+    for (index, disk) in disks.iter().enumerate() {
+        let command = format!("node declare-disks-lost node-{index}");
+        wait_until("the status names the command", || {
+            let output = cluster.cli.build_process("status").output().unwrap();
+            String::from_utf8_lossy(&output.stdout).contains(&command)
+        });
+        assert!(cluster.cli.run(&command).contains(disk));
+    }
+    (0..3).for_each(|index| wait_until_node_is_ready(&cluster, index));
+    assert!(cluster.cli.run("node declare-disks-lost node-0").contains("has no absent disk"));
+}
+
+#[test]
 fn a_machine_is_replaced_at_a_new_address_under_load() {
     verify_under_load(&mut TestCluster::start(), |cluster, _| {
         restart_node(cluster, 0, |cluster| {

@@ -89,6 +89,21 @@ fn a_piece_without_a_valid_copy_is_reported_and_never_returned() {
 }
 
 #[test]
+fn a_drain_verifies_and_repairs_the_remaining_copies() {
+    let cluster = start_with_storage_nodes(4);
+    let data = write_file(&cluster, "/file", 1, 100_000);
+    wait_for_three_copies(&cluster);
+    let mut indexes = vec![3, 4, 5, 6];
+    let position = indexes.iter().position(|&index| try_corrupt_data(&cluster, index, &data));
+    let command = format!("node drain node-{}", indexes.remove(position.unwrap()));
+    cluster.cli.run(&command);
+    assert!(indexes[..2].iter().all(|&index| try_corrupt_data(&cluster, index, &data)));
+    cluster.cli.run(&command);
+    cluster.kill_node(indexes[2]).unwrap();
+    assert_bytes_equal(&cluster.cli.read_bytes("read /file"), &data);
+}
+
+#[test]
 fn a_drain_names_an_unreadable_piece_and_ends_when_its_file_is_removed() {
     let cluster = start_with_storage_nodes(4);
     let data = write_file(&cluster, "/file", 1, 100_000);

@@ -81,6 +81,10 @@ pub struct StorageGroup {
     /// the cluster verifies the group.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub former_members: BTreeSet<NodeId>,
+    /// The unavailable former member that is alone in its failure domain. It keeps its copies while it is
+    /// active, because the current members span fewer domains.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub absent_member: Option<NodeId>,
 }
 
 impl StorageGroup {
@@ -94,6 +98,7 @@ impl StorageGroup {
             split_depth: 0,
             pressure: SpacePressure::Normal,
             former_members: BTreeSet::new(),
+            absent_member: None,
         }
     }
 

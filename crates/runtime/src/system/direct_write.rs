@@ -79,7 +79,8 @@ impl WriteRing {
     /// Also returns the task that completes the writes. It fails where the kernel or a seccomp
     /// filter refuses io_uring.
     pub(super) fn create() -> io::Result<(Arc<Self>, impl Future<Output = ()>)> {
-        let ring = IoUring::new(RING_ENTRY_COUNT)?;
+        let mut ring = IoUring::new(RING_ENTRY_COUNT)?;
+        check_submission(&mut ring)?;
         // SAFETY: `IoUring` owns its descriptor, and keeps it open and unchanged until it is dropped.
         let ring = unsafe { AsyncFd::register_with_interest(ring, Interest::READABLE) }?;
         let ring = Arc::new(Self { ring, submission_lock: Mutex::new(()) });
@@ -101,7 +102,8 @@ impl WriteRing {
             let mut unqueued_write = Some(Box::new(write));
             loop {
                 unqueued_write = unqueued_write.and_then(|write| self.queue_write(write, offset));
-                // A submission fails only while the kernel lacks memory, and its entries stay queued.
+                // After `check_submission`, this fails only while the kernel lacks memory, and the
+                // entries stay queued.
                 if self.ring.get_ref().submit().is_ok() && unqueued_write.is_none() {
                     break;
                 }
@@ -149,6 +151,17 @@ impl WriteRing {
                 write.result_sender.send(entry.result()).ok();
             }
         }
+    }
+}
+
+/// Performs an empty operation, because a seccomp filter may allow only the creation of a ring.
+fn check_submission(ring: &mut IoUring) -> io::Result<()> {
+    // SAFETY: The operation refers to no memory and no descriptor.
+    unsafe { ring.submission().push(&opcode::Nop::new().build()) }.map_err(io::Error::other)?;
+    ring.submit_and_wait(1)?;
+    match ring.completion().next().map(|entry| entry.result()) {
+        Some(0) => Ok(()),
+        result => Err(io::Error::other(format!("an empty operation has the result {result:?}"))),
     }
 }
 

@@ -212,6 +212,29 @@ fn a_drain_waits_for_disks_that_hang_and_takes_their_pieces_when_they_return() {
 }
 
 #[test]
+fn the_only_node_of_a_failure_domain_keeps_its_copies_while_a_substitute_has_its_slots() {
+    run_with_storage_nodes(3, async |cluster, client, file| {
+        append_pieces(file, 8).await;
+        let index = cluster.add_machine();
+        let config = &mut cluster.configs.nodes[index];
+        (config.roles.log, config.failure_domain) = (false, Some("server-4.test".into()));
+        cluster.start_nodes([index]).await;
+        let node = cluster.get_node_id(FIRST_STORAGE_INDEX);
+        let disk = cluster.machines[FIRST_STORAGE_INDEX].disk();
+        disk.set_directory_fault(Some(("/".into(), DirectoryFault::HungWrites)));
+        cluster.wait_for_map(|map| map.count_groups(node) == 0).await;
+        check_handover(cluster, client, &[]).await;
+        assert_eq!(fetch_storage_status(cluster, client, FIRST_STORAGE_INDEX).await.piece_count, 8);
+
+        disk.set_directory_fault(None);
+        cluster.wait_for_map(|map| map.count_groups(node) == map.storage_groups.len()).await;
+        check_handover(cluster, client, &[]).await;
+        let status = fetch_storage_status(cluster, client, FIRST_STORAGE_INDEX).await;
+        assert_eq!(status.repaired_bytes, 0);
+    });
+}
+
+#[test]
 fn one_dead_disk_at_a_time_needs_no_declaration() {
     for storage_node_count in [3, 6] {
         run_with_storage_nodes(storage_node_count, async |cluster, client, file| {
@@ -521,9 +544,10 @@ fn corrupt_volumes(cluster: &TestCluster, indexes: Range<usize>) {
     }
 }
 
-/// Drains node 3, and corrupts all other parts of the first piece of `file`.
-async fn corrupt_piece_after_drain(cluster: &TestCluster, client: &Client, file: &File) {
+/// Replaces node 3, which is in every group, and corrupts all other parts of the first piece of `file`.
+async fn corrupt_piece_after_drain(cluster: &mut TestCluster, client: &Client, file: &File) {
     append_pieces(file, 1).await;
+    add_storage_nodes(cluster, 1).await;
     drain_nodes(cluster, client, &[3]).await;
     check_handover(cluster, client, &[3]).await;
     corrupt_volumes(cluster, 4..cluster.machines.len());
@@ -531,7 +555,7 @@ async fn corrupt_piece_after_drain(cluster: &TestCluster, client: &Client, file:
 
 #[test]
 fn a_removal_counts_no_part_that_is_known_to_be_corrupt() {
-    for storage_node_count in [4, 7] {
+    for storage_node_count in [3, 6] {
         run_with_storage_nodes(storage_node_count, async |cluster, client, file| {
             corrupt_piece_after_drain(cluster, client, file).await;
             assert!(!verify_path(client, "/", drop).await.unwrap().is_success());
@@ -544,7 +568,7 @@ fn a_removal_counts_no_part_that_is_known_to_be_corrupt() {
 
 #[test]
 fn a_removal_counts_no_part_with_undetected_corruption() {
-    for storage_node_count in [4, 7] {
+    for storage_node_count in [3, 6] {
         run_with_storage_nodes(storage_node_count, async |cluster, client, file| {
             corrupt_piece_after_drain(cluster, client, file).await;
             check_removals_wait(cluster, client, &[3]).await;
@@ -554,7 +578,7 @@ fn a_removal_counts_no_part_with_undetected_corruption() {
 
 #[test]
 fn a_waiting_removal_verifies_a_corrupt_part_ever_more_rarely() {
-    run_with_storage_nodes(4, async |cluster, client, file| {
+    run_with_storage_nodes(3, async |cluster, client, file| {
         corrupt_piece_after_drain(cluster, client, file).await;
         check_removals_wait(cluster, client, &[3]).await;
         let endpoint = cluster.get_map().get_endpoint(cluster.get_node_id(4)).unwrap();
@@ -573,7 +597,7 @@ fn a_waiting_removal_verifies_a_corrupt_part_ever_more_rarely() {
 /// A node forgets at its restart which pieces are corrupt.
 #[test]
 fn a_removal_counts_no_corrupt_part_after_a_restart_of_its_holder() {
-    run_with_storage_nodes(4, async |cluster, client, file| {
+    run_with_storage_nodes(3, async |cluster, client, file| {
         corrupt_piece_after_drain(cluster, client, file).await;
         append_pieces(file, 8).await;
         assert!(!verify_path(client, "/", drop).await.unwrap().is_success());
@@ -591,11 +615,12 @@ fn a_removal_counts_no_corrupt_part_after_a_restart_of_its_holder() {
 /// Each holder has a corrupt part of another piece, which its read-only disks cannot replace.
 #[test]
 fn a_removal_waits_until_corrupt_parts_have_been_replaced() {
-    for storage_node_count in [4, 7] {
+    for storage_node_count in [3, 6] {
         run_with_storage_nodes(storage_node_count, async |cluster, client, file| {
-            drain_nodes(cluster, client, &[3]).await;
             append_pieces(file, 32).await;
-            let part_bytes = PIECE_BYTES / if storage_node_count == 4 { 1 } else { 4 };
+            add_storage_nodes(cluster, 1).await;
+            drain_nodes(cluster, client, &[3]).await;
+            let part_bytes = PIECE_BYTES / if storage_node_count == 3 { 1 } else { 4 };
             for (index, machine) in cluster.machines[4..].iter().enumerate() {
                 let (disk, offset) = (machine.disk(), PIECE_BYTES / 8 + 2 * index * part_bytes);
                 disk.set_directory_fault(Some(("/".into(), DirectoryFault::ReadOnly)));
@@ -657,7 +682,7 @@ fn a_removal_ends_once_the_file_with_unreadable_pieces_is_removed() {
 /// The file has copies, shards, packs of small writes, and pieces whose first chunks are released.
 #[test]
 fn a_removal_waits_for_a_down_member_but_not_for_its_own_dead_disk_or_down_node() {
-    for storage_node_count in [5, 8] {
+    for storage_node_count in [3, 6] {
         run_with_storage_nodes(storage_node_count, async |cluster, client, file| {
             append_pieces(file, 16).await;
             file.set_retention(Some(Duration::ZERO), Some(0)).await.unwrap();
@@ -666,6 +691,7 @@ fn a_removal_waits_for_a_down_member_but_not_for_its_own_dead_disk_or_down_node(
                 file.write(index * PIECE_BYTES as u64, content).await.unwrap();
             }
             sleep(Duration::from_secs(30)).await;
+            add_storage_nodes(cluster, 2).await;
             restart_nodes(cluster, &[3], Some(DirectoryFault::Dead)).await;
             drain_nodes(cluster, client, &[3]).await;
             cluster.machines[4].pause_process();

@@ -138,11 +138,11 @@ fn the_only_node_of_a_failure_domain_regains_its_groups() {
     }
 }
 
-/// A known bug: storage groups wait for a node of the third domain.
 #[test]
-#[should_panic(expected = "was not replaced")]
 fn the_only_node_of_a_failure_domain_is_replaced_in_its_storage_groups() {
-    run_without_third_domain(false, async |cluster, node| {
-        assert_replaced(&cluster.get_map(), node)
-    });
+    for is_down in [false, true] {
+        run_without_third_domain(is_down, async |cluster, node| {
+            assert_replaced(&cluster.get_map(), node)
+        });
+    }
 }

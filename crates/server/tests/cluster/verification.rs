@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use piecelog_admin::{FsckReport, collect_cluster_status, verify_path};
-use piecelog_client::{Bytes, Client, File};
+use piecelog_client::{Bytes, Client, ErrorKind, File};
 use piecelog_proto::cluster::{NodeRoles, NodeState};
 use piecelog_proto::log::DeleteHistories;
 use piecelog_proto::membership::NodeChange;
@@ -309,22 +309,41 @@ fn fsck_names_a_path_whose_history_is_lost() {
     });
 }
 
-/// Known issue: the node keeps an unreadable copy without which the piece is lost.
-#[test]
-#[should_panic(expected = "the drain has not ended")]
-fn a_drain_ends_although_every_copy_of_a_piece_is_corrupt() {
-    run_with_file(3, async |cluster, client, _| {
-        for machine in &cluster.machines[FIRST_STORAGE_INDEX..] {
-            let disk = machine.disk();
-            list_volumes(disk).iter().for_each(|path| disk.flip_bit(path, FILE_BYTES as u64 / 2));
+/// Has a new node replace each node that has a part of the file, after a bit has flipped in all parts.
+fn check_drain_of_corrupt_parts(storage_node_count: usize) {
+    run_with_file(storage_node_count, async |cluster, client, file| {
+        let indexes = FIRST_STORAGE_INDEX..cluster.machines.len();
+        for disk in cluster.machines[indexes.clone()].iter().map(|machine| machine.disk()) {
+            list_volumes(disk).iter().for_each(|path| disk.flip_bit(path, FILE_BYTES as u64 / 8));
         }
-        cluster.add_node().await;
-        cluster.wait_for_map(|map| map.nodes.len() == 7).await;
-        let node = cluster.get_node_id(FIRST_STORAGE_INDEX);
-        change_node(client, node, NodeChange::Drain).await.unwrap();
-        let is_holder = || cluster.get_map().count_groups(node) > 0;
-        wait_until_resolved(async || is_holder().then(|| "the drain has not ended".into())).await;
+        for index in indexes {
+            cluster.add_node().await;
+            cluster.wait_for_map(|map| map.nodes.len() == cluster.machines.len()).await;
+            let node = cluster.get_node_id(index);
+            change_node(client, node, NodeChange::Drain).await.unwrap();
+            let is_holder = || cluster.get_map().count_groups(node) > 0;
+            wait_until_resolved(async || is_holder().then(|| "the drain has not ended".into()))
+                .await;
+        }
+        // The intact chunks have moved, and the others are still recognized as corrupt.
+        let offset = FILE_BYTES * 3 / 4;
+        let data = file.read(offset as u64, FILE_BYTES as u64).await.unwrap().data;
+        assert!(data == create_content().slice(offset..));
+        let error = file.read(0, FILE_BYTES as u64).await.err().unwrap();
+        assert_eq!(error.kind, ErrorKind::Corruption, "{error}");
+        let report = verify_path(client, "/", drop).await.unwrap();
+        assert_eq!(report.damaged_files["/grid"].unreadable_piece_count, 1);
     });
+}
+
+#[test]
+fn a_drain_ends_although_every_copy_of_a_piece_is_corrupt() {
+    check_drain_of_corrupt_parts(3);
+}
+
+#[test]
+fn a_drain_ends_although_every_shard_of_a_piece_is_corrupt() {
+    check_drain_of_corrupt_parts(6);
 }
 
 #[test]

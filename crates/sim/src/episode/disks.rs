@@ -20,7 +20,7 @@ const FILL_BYTES_PER_SECOND: Option<f64> = Some(1e6);
 const LIGHT_WORKLOAD_PAUSE: Duration = Duration::from_millis(500);
 /// The time after the retention window within which writes must resume on full disks.
 const RESUMPTION_TIMEOUT: Duration = Duration::from_secs(60);
-const DATA_DIRECTORIES: [&str; 2] = ["/first", "/second"];
+pub(super) const DATA_DIRECTORIES: [&str; 2] = ["/first", "/second"];
 
 impl Script<'_> {
     pub(super) fn list_storage_nodes(&self) -> impl Iterator<Item = Rc<SimulatedNode>> {

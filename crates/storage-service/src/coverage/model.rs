@@ -144,7 +144,7 @@ impl EpochModel {
         let group = state.get_latest_group();
         let (target, mut holders) = (Part::find_expected(&group, member)?, group.list_holders());
         holders.sort_by_key(|&holder| holder != source);
-        let mut repair = PieceRepair::new(&group, target, &holders);
+        let mut repair = PieceRepair::new(&group, member, target, &holders);
         loop {
             match repair.plan_step() {
                 Step::Ask(sources) => {
@@ -161,6 +161,7 @@ impl EpochModel {
                     self.store_part(state.node_mut(member), target);
                     return Some(());
                 }
+                Step::CopyCorrupt(_) => unreachable!("the model has no corrupt parts"),
                 Step::Skip => return require(!self.has_bug(Bug::NeverSkipsOrphans)),
                 Step::Defer => return require(self.has_bug(Bug::SkipsWithoutProof)),
             }

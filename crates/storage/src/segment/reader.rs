@@ -76,5 +76,10 @@ fn decode_buffers(
     if data_buffer.len() != data.len() {
         return None;
     }
-    decode_chunks(read.piece.info.id, first_buffer.get(..checksums.len())?, data_buffer)
+    let (id, checksums) = (read.piece.info.id, first_buffer.get(..checksums.len())?);
+    if !read.needs_verification() {
+        let checksums = decode_checksums(id, checksums);
+        return Some(VerifiedChunks { checksums, data: data_buffer, ..Default::default() });
+    }
+    decode_chunks(id, checksums, data_buffer)
 }

@@ -117,7 +117,7 @@ fn verify_buffers(
             read.released.contains(index) || compute_checksum(chunk) == row.checksum
         });
     let shard = read.piece.info.shard;
-    is_intact.then(|| VerifiedChunks {
+    (is_intact || !read.needs_verification()).then(|| VerifiedChunks {
         checksums: rows.iter().map(|row| row.checksum).collect(),
         stripe_checksums: rows
             .iter()

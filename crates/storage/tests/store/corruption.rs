@@ -4,14 +4,15 @@ use std::path::{Path, PathBuf};
 
 use piecelog_proto::checksum::verify_chunks;
 use piecelog_proto::storage::{Fragment, FragmentStatus};
-use piecelog_proto::{StorageGroupId, codec};
+use piecelog_proto::{ErrorKind, StorageGroupId, codec};
 use piecelog_runtime::DataSource;
 use piecelog_segment::{ALIGNMENT_BYTES, Durability, FIRST_BATCH_OFFSET, SegmentDirectory};
 use piecelog_sim_platform::DiskFaults;
-use piecelog_storage::{PieceError, PieceStore, StoreOptions};
+use piecelog_storage::{PieceError, PieceStore, PutCause, StoreOptions};
 
 use crate::fixture::{
-    Fixture, Setup, build_copy_id, build_id, build_piece_with_length, wait_for_cleaner,
+    Fixture, Setup, build_copy_id, build_id, build_piece_with_length, get_error_kind,
+    wait_for_cleaner,
 };
 
 /// Writes pieces 0 to 2 in separate batches of three blocks, and returns the path of their segment.
@@ -244,6 +245,27 @@ fn unverified_fragments_carry_checksums_that_expose_corruption() {
                 };
                 let chunks = range.file.read_at(range.offset, range.length).await.unwrap();
                 assert_eq!(verify_chunks(&chunks, checksums), is_intact);
+            }
+        });
+    }
+}
+
+#[test]
+fn a_corrupt_part_is_moved_as_it_is_and_never_replaces_a_valid_one() {
+    for setup in Setup::list_formats() {
+        setup.run(1, async |mut fixture| {
+            corrupt_first_piece(&mut fixture).await;
+            let (store, id, valid_part) = (&fixture.store, build_copy_id(0), &fixture.expected[&0]);
+            let part = store.read_corrupt_part(id).await.unwrap();
+            assert!(part.data != valid_part.data && part.checksums == valid_part.checksums);
+            store.delete_parts([id]);
+            assert_eq!(get_error_kind(store.put_piece(part.clone()).await), ErrorKind::Corruption);
+            for expected in [Err(PieceError::Corrupt), Ok(valid_part.clone())] {
+                store.submit_put(part.clone(), PutCause::CorruptPart, Result::unwrap);
+                store.flush().await;
+                assert_eq!(store.has_valid_part(id), expected.is_ok());
+                assert_eq!(store.read_piece(id).await, expected);
+                store.put_piece(valid_part.clone()).await.unwrap();
             }
         });
     }

@@ -9,7 +9,7 @@ use piecelog_sim_platform::DiskFaults;
 use piecelog_storage::PutCause;
 
 use crate::fixture::{
-    Fixture, SEGMENT_BYTES, Setup, VOLUME_BYTES, build_piece, build_piece_with_length,
+    Fixture, SEGMENT_BYTES, Setup, VOLUME_BYTES, build_id, build_piece, build_piece_with_length,
     get_error_kind, wait_for_cleaner,
 };
 
@@ -388,6 +388,9 @@ fn segments_of_format_version_1_are_cleaned_after_another_program_has_filled_the
 fn a_full_disk_moves_pieces_for_their_dead_chunks_only_if_that_gains_space() {
     for (length, chunk_count, max_percent) in [(5000, 1, 91), (40_000, 5, 50)] {
         run_with_full_segments(length, async |mut fixture| {
+            // The last puts of the setup may have left a sparse segment, which has no dead chunk.
+            let piece_count = fixture.expected.len() as u64;
+            fixture.store.delete_pieces((piece_count..piece_count + 16).map(build_id));
             for _ in 0..3 {
                 let numbers = 0..fixture.expected.len() as u64;
                 numbers.for_each(|number| fixture.release_chunks(number, 0..chunk_count));
