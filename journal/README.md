@@ -38,6 +38,7 @@ Each entry has a problem, the options with their numbers, and the choice.
 - [Overload and fairness](decisions/overload.md)
 - [Running the tests in parallel](decisions/parallel-tests.md)
 - [Piece store and cleaner](decisions/piece-store.md)
+- [Parts by piece and slot](decisions/parts-by-slot.md)
 - [The Raft commit path](decisions/raft-commit-path.md)
 - [Moving Raft replicas and leaders](decisions/raft-placement.md)
 - [Scans and cold reads](decisions/read-path.md)
@@ -49,6 +50,7 @@ Each entry has a problem, the options with their numbers, and the choice.
 - [Small writes](decisions/small-writes.md)
 - [Stalls when a node fails or returns](decisions/stalls.md)
 - [Storage epochs, comparison and reclamation](decisions/storage-epochs.md)
+- [Verified departures and absent disks](decisions/verified-departures.md)
 - [Verifying reads without trusting the servers](decisions/verification.md)
 - [The versioned index](decisions/versioned-index.md)
 - [Reuse in place](decisions/volumes.md)
