@@ -318,17 +318,19 @@ def test_command_of_flock_continues_after_a_pause_unless_its_lock_was_requested(
 
     paused_mount, other_mount = (start_mount(cluster=private_cluster) for _ in range(2))
     (other_mount.path / "counter").write_text("0")
-    with start_job(paused_mount, subprocess.PIPE) as job:
+    with start_job(paused_mount, subprocess.PIPE) as job, ExitStack() as stack:
         job.stdout.readline()
+        # No process can start during the pause, because it would close the descriptor below.
+        other_jobs = [start_job(other_mount, subprocess.DEVNULL)] if is_requested else []
+        for other_job in other_jobs:
+            stack.enter_context(other_job)
         # This lock has the same lease, and shows when that has ended.
         with (paused_mount.path / "lock").open() as witness:
             fcntl.lockf(witness, fcntl.LOCK_SH)
             with pause_processes(paused_mount.process.pid):
                 with (other_mount.path / "lock").open("r+") as successor:
                     fcntl.lockf(successor, fcntl.LOCK_EX)
-                if is_requested:
-                    with start_job(other_mount, subprocess.DEVNULL) as other_job:
-                        assert other_job.wait() == 0
+                assert all(other_job.wait(60) == 0 for other_job in other_jobs)
         job.communicate(b"\n")
     assert (job.returncode != 0, (other_mount.path / "counter").read_text()) == (
         is_requested,

@@ -59,12 +59,15 @@ def test_hdf5_reader_of_an_empty_file_is_refused_and_leaves_no_lock(paths):
 
 def test_slow_reader_of_an_empty_file_does_not_fail_an_hdf5_writer(paths):
     """The reader keeps its lock for longer than the 250 ms that any non-blocking request waits."""
-    with paths[1].open("rb") as reader, ThreadPoolExecutor() as executor:
-        fcntl.flock(reader, fcntl.LOCK_SH | fcntl.LOCK_NB)
-        creation = executor.submit(lambda: h5py.File(paths[0], "w").close())
-        wait([creation], timeout=0.6)
-        fcntl.flock(reader, fcntl.LOCK_UN)
-        creation.result()
+    source = "import h5py, sys; input('ready\\n'); h5py.File(sys.argv[1], 'w').close()"
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
+    with subprocess.Popen([sys.executable, "-c", source, paths[0]], 0, **pipes) as writer:
+        writer.stdout.readline()
+        with paths[1].open("rb") as reader:
+            fcntl.flock(reader, fcntl.LOCK_SH | fcntl.LOCK_NB)
+            writer.stdin.write(b"\n")
+            time.sleep(0.6)
+        assert writer.wait(60) == 0
 
 
 @pytest.mark.parametrize("first_call", ["os.pread(0, 1, 0)", "pass"])
