@@ -50,8 +50,8 @@ pub enum Command {
     /// Mount the store on a directory, until SIGTERM
     Mount(mount::MountCommand),
     /// Deny the reads of a mount after its exit; `mount` starts it
-    #[command(name = piecelog_fuse::GUARD_HOLDER_COMMAND, hide = true)]
-    GuardHolder(mount::GuardHolderCommand),
+    #[command(name = piecelog_fuse::HOLDER_COMMAND, hide = true)]
+    Holder(mount::HolderCommand),
     /// Serve files, metrics and a dashboard over HTTP, in the foreground
     Gateway(gateway::GatewayCommand),
     /// Measure a workload, and verify every byte that it reads
@@ -141,7 +141,7 @@ impl Command {
                 options.run_with_client(async |client| command.run(client, options).await)
             }
             Self::Mount(command) => command.run(options),
-            Self::GuardHolder(command) => command.run(),
+            Self::Holder(command) => command.run(),
             Self::Wait(command) => command.run(options),
             Self::Gateway(command) => command.run(options),
             Self::Bench(arguments) => verification::run_benchmark(arguments, options),

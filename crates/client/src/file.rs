@@ -7,6 +7,7 @@ use piecelog_proto::log::{FileStatus, RequestHeader};
 use piecelog_proto::{FileKey, Request, Result};
 use tokio::time::Instant;
 
+use crate::commit_recovery::CommitObserver;
 use crate::lease::{Lease, LeaseError, SequenceGuard};
 use crate::locks::RequiredLocks;
 use crate::session::Session;
@@ -18,12 +19,19 @@ pub struct File {
     pub(crate) key: FileKey,
     fence_count: Arc<AtomicU64>,
     pub(crate) required_locks: RequiredLocks,
+    pub(crate) commit_observer: Option<CommitObserver>,
 }
 
 impl File {
     pub(crate) fn new(session: Arc<Session>, key: FileKey, fence_count: u64) -> Self {
         let fence_count = Arc::new(fence_count.into());
-        Self { session, key, fence_count, required_locks: RequiredLocks::default() }
+        Self {
+            commit_observer: None,
+            session,
+            key,
+            fence_count,
+            required_locks: RequiredLocks::default(),
+        }
     }
 
     pub fn key(&self) -> FileKey {

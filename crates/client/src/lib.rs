@@ -8,6 +8,7 @@
 
 pub mod blocking;
 mod client;
+mod commit_recovery;
 mod config;
 mod file;
 mod hedge;
@@ -31,6 +32,7 @@ mod write;
 
 pub use bytes::{BufMut, Bytes};
 pub use client::Client;
+pub use commit_recovery::CommitId;
 pub use config::{CONFIG_FILE_NAME, find_config_path, get_default_cluster_directory, load_config};
 pub use file::File;
 pub use holes::HoleFinder;

@@ -17,8 +17,8 @@ use piecelog_proto::log::{Change, Commit, CommitRequest, CommitResult, RequestHe
 use piecelog_proto::{Result, Version, format_error};
 use tokio::time::Instant;
 
-use crate::File;
 use crate::lease::{Lease, LeaseError};
+use crate::{CommitId, File};
 
 pub(crate) use builder::{RecordBuilder, RecordPieces};
 pub use range::{WriteData, WriteRange, count_rows};
@@ -158,6 +158,9 @@ impl File {
     }
 
     fn build_commit(&self, header: RequestHeader, change: Change) -> Commit {
+        if let Some(observer) = &self.commit_observer {
+            observer(CommitId { lease: header.lease, sequence: header.sequence });
+        }
         Commit { header, file: self.key, fence_count: self.fence_count(), change }
     }
 }

@@ -33,6 +33,7 @@ from system_calls import (
     read_unvectored,
     read_with_sendfile,
     read_with_splice,
+    require_original_mount,
     require_running_mount,
     write_at_position,
     write_once,
@@ -52,7 +53,7 @@ def allow_copy_refusal(source: int) -> Iterator[None]:
         yield
     except OSError as error:
         if error.errno == errno.EPERM and time.monotonic() - start_time < MIN_DENIAL_SECONDS:
-            require_running_mount(source)
+            require_original_mount(source)
             raise
         if error.errno in (errno.EINVAL, errno.EPERM, errno.EXDEV):
             raise OSError(errno.EIO, f"the copy was refused: {error}") from error

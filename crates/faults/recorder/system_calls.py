@@ -1,5 +1,6 @@
 """The ways in which the mount's actors open, lock, write and read files."""
 
+import errno
 import fcntl
 import mmap
 import os
@@ -7,6 +8,7 @@ import random
 import struct
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
+from pathlib import Path
 
 # The kernel splits a call with more than 256 buffers into several requests.
 BUFFER_COUNTS = (1, 1, 2, 600)
@@ -56,11 +58,11 @@ def check_write_length(descriptor: int, byte_count: int, expected_count: int) ->
 
 @contextmanager
 def report_mount_exit(descriptor: int) -> Iterator[None]:
-    """Linux denies a read that is pending when the mount exits. Raise the exit's error instead."""
+    """Linux denies a read that is pending when the mount is killed. Raise EIO instead."""
     try:
         yield
     except PermissionError:
-        require_running_mount(descriptor)
+        require_original_mount(descriptor)
         raise
 
 
@@ -112,6 +114,13 @@ def read_with_splice(descriptor: int, offset: int, length: int) -> bytes:
 def require_running_mount(descriptor: int) -> None:
     """Fail if the mount of `descriptor` has exited, because Linux then answers from its cache."""
     os.fsync(descriptor)
+
+
+def require_original_mount(descriptor: int) -> None:
+    """Fail if the fault runner has killed the mount of `descriptor`, even if it has been resumed."""
+    directories = Path(os.readlink(f"/proc/self/fd/{descriptor}")).parents
+    if any(os.path.exists(f"{directory}.killed") for directory in reversed(directories)):
+        raise OSError(errno.EIO, "the mount was killed")
 
 
 def set_range_lock(descriptor: int, flags: int) -> None:

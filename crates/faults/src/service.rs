@@ -40,7 +40,8 @@ pub struct Service {
     endpoint_path: PathBuf,
     options: ServiceOptions,
     process: Option<ChildProcess>,
-    /// A killed mount stays mounted, so that no caller sees the empty directory below it.
+    /// A killed mount stays mounted, so that no caller sees the empty directory below it. Its holder
+    /// continues to serve the open descriptors.
     mount_points: Vec<PathBuf>,
 }
 
@@ -51,6 +52,10 @@ impl Service {
 
     /// Kills any running process, and returns whether a new one has started.
     pub async fn start_process(&mut self) -> anyhow::Result<bool> {
+        if let Some(directory) = self.mount_points.last() {
+            // The recorder accepts a denied read only on a mount with this mark.
+            File::create(directory.with_added_extension("killed"))?;
+        }
         let mut command = self.create_command()?;
         self.kill_process();
         self.process = Some(ChildProcess::spawn(&mut command)?);

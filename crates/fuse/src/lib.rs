@@ -7,7 +7,7 @@
 //!
 //! The kernel caches no file attributes and no written data.
 //!
-//! Each layer imports only those before it: `caller`, `kernel_cache`, `files`, `locks`, `namespace`,
+//! Each layer imports only those before it: `saved_state`, `caller`, `kernel_cache`, `files`, `locks`, `namespace`,
 //! `dispatch`, `session`.
 #![allow(clippy::disallowed_methods, reason = "this crate does not run in the simulator")]
 
@@ -19,10 +19,12 @@ mod kernel_cache;
 mod locks;
 mod namespace;
 mod options;
+mod saved_state;
 mod session;
 
-pub use kernel_cache::guard_holder::{GUARD_HOLDER_COMMAND, run_guard_holder};
 pub use kernel_cache::service_manager::adopt_stored_groups;
 pub use options::MountOptions;
+pub use session::background::WaitingParent;
+pub use session::holder::{HOLDER_COMMAND, Predecessor, run_holder};
 pub use session::privileges::drop_capabilities;
-pub use session::serve_mount;
+pub use session::{resume_mount, serve_mount};

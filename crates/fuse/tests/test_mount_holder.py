@@ -1,4 +1,4 @@
-"""After a mount is killed, copies from the latest version fail instead of using Linux's cache."""
+"""If a killed mount cannot be resumed, copies fail instead of using Linux's cache."""
 
 import errno
 import mmap
@@ -11,13 +11,15 @@ import subprocess
 import sys
 import tempfile
 import threading
+import uuid
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
 from pathlib import Path
 
 import pytest
 from cluster_fixtures import wait_until
-from mount_calls import MIB, read_with_sendfile
+from mount_calls import MIB, is_mounted, read_with_sendfile
+from mount_process import Mount
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="fanotify needs root")
 
@@ -45,19 +47,33 @@ def mount_point(tmp_path):
 
 @pytest.fixture
 def start_process(cluster, mount_point, stack):
-    """A function that starts a mount which the test may kill."""
+    """A function that starts a mount which the test may kill, and whose successors fail to start."""
 
     def start(*options, launcher=(), cluster=cluster, pass_fds=()):
-        command = [*launcher, "piecelog", "mount", mount_point, *options]
-        stack.callback(unmount_lazily, mount_point)
-        process = subprocess.Popen(
-            command, env=cluster.get_environment(), process_group=0, pass_fds=pass_fds
-        )
-        stack.enter_context(process)
-        stack.callback(process.kill)
-        return process
+        config = mount_point.with_name(f"{uuid.uuid4()}.toml")
+        shutil.copy(cluster.config, config)
+        options = [*options, "--config", config]
+        mount = Mount(cluster, mount_point, options, launcher, process_group=0, pass_fds=pass_fds)
+        stack.enter_context(mount).find_holder()
+        config.unlink()
+        mount.process.mount = mount
+        return mount.process
 
     return start
+
+
+def wait_for_last_holder(process, stack):
+    """Return a pidfd of the holder that has given up restarting the killed mount `process`."""
+
+    def list_denying_holders():
+        with suppress(OSError):
+            process_ids = process.mount.list_process_ids()
+            return [id for id in process_ids if os.readlink(f"/proc/{id}/cwd") == "/"]
+
+    process.wait(60)
+    wait_until(list_denying_holders)
+    stack.callback(os.close, descriptor := os.pidfd_open(list_denying_holders()[0]))
+    return descriptor
 
 
 @pytest.fixture
@@ -65,7 +81,7 @@ def open_source(mount_point, stack):
     """A function that opens a file read-write, and has Linux cache its three bytes."""
 
     def open_cached(path):
-        wait_until(mount_point.is_mount)
+        wait_until(lambda: is_mounted(mount_point))
         stream = Path(f"{mount_point}{path}").open("w+b", buffering=0)  # noqa: SIM115
         stack.callback(close_source, stream)
         stream.write(b"old")
@@ -97,8 +113,8 @@ def open_holder(process, stack):
     """Return a pidfd of the only child of the mount `process`."""
     wait_until(lambda: list_children(process))
     [child_id] = list_children(process)
-    # The holder sets its name after it has blocked all signals.
-    wait_until(lambda: Path(f"/proc/{child_id}/comm").read_text() == "fanotify-holder\n")
+    # The holder sets its name once it ignores SIGTERM.
+    wait_until(lambda: Path(f"/proc/{child_id}/comm").read_text() == "mount-holder\n")
     stack.callback(os.close, descriptor := os.pidfd_open(int(child_id)))
     return descriptor
 
@@ -141,10 +157,9 @@ def test_holder_denies_copies_until_the_last_close(
     # The first read of a descriptor assigns it to one of several groups.
     for source in sources[1:]:
         assert os.pread(source.fileno(), 3, 0) == b"old"
-    holder = open_holder(process, stack)
-    signal.pidfd_send_signal(holder, signal.SIGTERM)
+    signal.pidfd_send_signal(open_holder(process, stack), signal.SIGTERM)
     os.killpg(process.pid, signal_number)
-    process.wait(60)
+    holder = wait_for_last_holder(process, stack)
     file.write(0, b"new data")
     assert_copies_fail(sources[0])
     unmount_lazily(mount_point)
@@ -166,10 +181,8 @@ def test_holder_denies_a_copy_that_the_mount_was_checking(
     source = open_source("/grid")
     private_cluster.kill_node(0)
     private_cluster.kill_node(1)
-    holder = open_holder(process, stack)
     with ThreadPoolExecutor(1) as executor, ExitStack() as cleanup:
-        cleanup.callback(signal.pidfd_send_signal, holder, signal.SIGKILL)
-        cleanup.callback(process.kill)
+        cleanup.callback(process.mount.abort)
         copy = start_copy(executor, source)
         wait_until(has_received_event)
         process.kill()
@@ -183,7 +196,7 @@ def test_mount_replaces_a_killed_holder(start_process, open_source, file, stack)
     kill_holder(process, stack)
     wait_until(lambda: list_children(process) not in ([], first_children))
     process.kill()
-    process.wait(60)
+    wait_for_last_holder(process, stack)
     assert_copies_fail(source)
 
 
@@ -197,9 +210,8 @@ def test_holder_exits_with_a_terminated_mount(start_mount, stack):
 def test_holder_does_not_keep_a_mount_namespace_alive(start_process, mount_point, file, stack):
     process = start_process(launcher=["unshare", "--mount"])
     wait_until(Path(f"/proc/{process.pid}/root{mount_point}{file.path}").exists)
-    holder = open_holder(process, stack)
     process.kill()
-    wait_for_exit(holder)
+    wait_until(lambda: not process.mount.list_process_ids())
 
 
 class MockServiceManager:

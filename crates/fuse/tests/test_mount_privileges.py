@@ -3,7 +3,6 @@
 import os
 import re
 import signal
-import subprocess
 from contextlib import suppress
 from pathlib import Path
 
@@ -21,10 +20,7 @@ def read_thread_statuses(process_id):
 @pytest.mark.skipif(os.geteuid() != 0, reason="only root has capabilities to drop")
 def test_all_threads_and_the_holder_keep_only_four_capabilities(start_mount):
     mount = start_mount()
-    # A lookup waits until the holder has started.
-    assert not (mount.path / "missing").exists()
-    command = ["pgrep", "--parent", str(mount.process.pid)]
-    [holder_id] = subprocess.check_output(command, text=True).split()
+    holder_id = mount.find_holder()
     statuses = [*read_thread_statuses(mount.process.pid), *read_thread_statuses(holder_id)]
     masks = re.findall(r"Cap(?:Prm|Eff|Bnd):\t(\w+)", "".join(statuses))
     expected = [CAP_DAC_READ_SEARCH, CAP_SYS_CHROOT, CAP_SYS_PTRACE, CAP_SYS_ADMIN]

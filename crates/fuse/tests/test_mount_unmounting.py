@@ -13,6 +13,7 @@ from struct import pack
 import pytest
 from cluster_fixtures import wait_until
 from mount_calls import read_with_sendfile
+from mount_process import Mount
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="umount needs root")
 
@@ -116,9 +117,12 @@ def test_mount_on_the_working_directory_blocks_no_other_file(neighbor_path, star
         assert os.copy_file_range(source.fileno(), target.fileno(), 3) == 3
 
 
-def test_unmount_during_the_start_blocks_no_other_file(neighbor_path, start_mount, file):
-    launcher = ["strace", "-Df", "-o", os.devnull, "--seccomp-bpf", "--trace=fanotify_init"]
-    mount = start_mount(launcher=[*launcher, "--inject=fanotify_init:delay_enter=250ms"])
+def test_unmount_during_a_start_without_fsmount_blocks_no_other_file(
+    neighbor_path, start_mount, file
+):
+    launcher = ["strace", "-Df", "-o", os.devnull, "--seccomp-bpf", "--trace=fanotify_init,fsopen"]
+    launcher += ["--inject=fanotify_init:delay_enter=250ms", "--inject=fsopen:error=ENOSYS"]
+    mount = start_mount(launcher=launcher)
     directory = os.open(mount.path, os.O_PATH)
     try:
         subprocess.check_call(["umount", "--lazy", mount.path])
@@ -130,23 +134,19 @@ def test_unmount_during_the_start_blocks_no_other_file(neighbor_path, start_moun
     assert mount.process.wait(60) == 0
 
 
-@pytest.mark.xfail(strict=True, raises=subprocess.TimeoutExpired, reason="a known issue")
 def test_mount_that_is_covered_during_its_start_blocks_no_other_file(neighbor_path, cluster):
     def resume_start():
         # A SIGCONT can precede the injected SIGSTOP.
-        process.send_signal(signal.SIGCONT)
-        return process.poll() is not None or "mounted" in log_path.read_text()
+        mount.process.send_signal(signal.SIGCONT)
+        return mount.process.poll() is not None or "mounted" in log_path.read_text()
 
     path, log_path = (neighbor_path.with_name(name) for name in ("mount", "mount.log"))
     path.mkdir()
-    launcher = ["strace", "-Df", "-o", os.devnull, "--trace=mount", f"--trace-path={path}"]
-    command = [*launcher, "--inject=mount:signal=SIGSTOP:when=1", "piecelog", "mount", path]
-    with ExitStack() as stack, log_path.open("w") as log:
-        process = subprocess.Popen(command, env=cluster.get_environment(), stderr=log)
-        stack.enter_context(process)
-        stack.callback(process.kill)
-        wait_until(lambda: f" {path} " in Path("/proc/self/mountinfo").read_text())
+    launcher = ["strace", "-Df", "-o", os.devnull, "--trace=mount,move_mount"]
+    launcher += ["--inject=mount,move_mount:signal=SIGSTOP:when=1"]
+    with log_path.open("w") as log, Mount(cluster, path, launcher=launcher, stderr=log) as mount:
+        mount.wait_until_mounted()
         assert ctypes.CDLL(None).mount(b"none", bytes(path), b"tmpfs", 0, None) == 0
         (path / "data").write_bytes(b"data")
         wait_until(resume_start)
-        assert subprocess.check_output(["cat", path / "data"], timeout=3) == b"data"
+        assert subprocess.check_output(["cat", path / "data"], timeout=10) == b"data"

@@ -7,7 +7,8 @@ use anyhow::{Context, Result, ensure};
 use clap::Args;
 use piecelog_client::{Client, ClientOptions, Environment, MAX_TIMEOUT, load_config};
 use piecelog_fuse::{
-    MountOptions, adopt_stored_groups, drop_capabilities, run_guard_holder, serve_mount,
+    MountOptions, Predecessor, WaitingParent, adopt_stored_groups, drop_capabilities, resume_mount,
+    run_holder, serve_mount,
 };
 use tokio::time::Instant;
 
@@ -19,8 +20,11 @@ const MAX_CONCURRENT_UPLOADS: usize = 48;
 
 #[derive(Args)]
 pub struct MountCommand {
-    /// An existing directory
+    /// An empty directory
     directory: PathBuf,
+    /// Return once the store is mounted, and print the ID of the process that serves it
+    #[arg(long)]
+    background: bool,
     /// A removed option, which gives an error
     #[arg(long, hide = true)]
     batch_writes: bool,
@@ -28,8 +32,8 @@ pub struct MountCommand {
     /// versions and a large read may span versions
     #[arg(long)]
     allow_split_calls: bool,
-    /// Open files read-write without CAP_SYS_ADMIN, although sendfile, splice and copy_file_range
-    /// from them may then miss recent writes of other processes
+    /// Open files read-write without CAP_SYS_ADMIN, although they then cannot be mapped, and
+    /// a copy from them may end before recent appends of other processes
     #[arg(long)]
     allow_cached_size: bool,
     /// Let other users access the mount, subject to file modes
@@ -41,17 +45,15 @@ pub struct MountCommand {
 }
 
 #[derive(Args)]
-pub struct GuardHolderCommand {
-    /// The inherited inotify descriptor
-    unmount_watch: RawFd,
-    /// The inherited fanotify descriptors
-    groups: Vec<RawFd>,
+pub struct HolderCommand {
+    /// The inherited descriptor of the mount's state
+    state: RawFd,
 }
 
-impl GuardHolderCommand {
+impl HolderCommand {
     pub fn run(self) -> Result<()> {
-        // SAFETY: Nothing else uses inherited descriptors.
-        Ok(unsafe { run_guard_holder(self.unmount_watch, &self.groups) }?)
+        // SAFETY: Nothing else uses inherited descriptors or handles signals.
+        Ok(unsafe { run_holder(self.state) }?)
     }
 }
 
@@ -59,6 +61,7 @@ impl MountCommand {
     pub fn run(self, options: &GlobalOptions) -> Result<()> {
         let Self {
             directory,
+            background,
             batch_writes,
             allow_split_calls,
             allow_cached_size,
@@ -73,6 +76,12 @@ impl MountCommand {
         let mount_options =
             MountOptions { allow_split_calls, allow_cached_size, allow_other, read_only };
         drop_capabilities().context("cannot drop capabilities")?;
+        // SAFETY: Nothing else uses inherited descriptors.
+        let predecessor = unsafe { Predecessor::adopt() }.context("cannot resume the mount")?;
+        // SAFETY: Without a predecessor, no thread has been started.
+        let parent =
+            (background && predecessor.is_none()).then(|| unsafe { WaitingParent::fork() });
+        let parent = parent.transpose().context("cannot start a background process")?;
         // SAFETY: Nothing else uses inherited descriptors. Their callers must not wait for a cluster.
         unsafe { adopt_stored_groups() }.context("cannot adopt the descriptors in LISTEN_FDS")?;
         let access = load_config(options.config.as_deref())?;
@@ -86,10 +95,22 @@ impl MountCommand {
                 ..options.get_client_options()
             };
             let client = Client::new_unconnected(environment, access, client_options)?;
-            client.router().fetch_first_map(start_deadline).await?;
+            if predecessor.is_none() {
+                client.router().fetch_first_map(start_deadline).await?;
+            }
             let reloads = reload_on_hangup(|| Ok(client.reload_config()?))?;
             let termination = listen_for_termination()?;
-            let mount = serve_mount(client.clone(), &directory, mount_options, termination);
+            let mount = async {
+                match predecessor {
+                    None => {
+                        serve_mount(client.clone(), &directory, mount_options, parent, termination)
+                            .await
+                    }
+                    Some(predecessor) => {
+                        resume_mount(client.clone(), predecessor, mount_options, termination).await
+                    }
+                }
+            };
             let result = tokio::select! {
                 result = mount => result,
                 never = reloads => match never {},

@@ -21,8 +21,17 @@ pub(crate) async fn start_helper_thread<T>(
     start: impl FnOnce() -> io::Result<T> + Send + 'static,
     finish: impl FnOnce(T) + Send + 'static,
 ) -> io::Result<()> {
+    start_helper_thread_with(Vec::new(), start, finish).await
+}
+
+/// Like [`start_helper_thread`], for a thread whose table keeps copies of `descriptors`.
+pub(crate) async fn start_helper_thread_with<T>(
+    descriptors: Vec<RawFd>,
+    start: impl FnOnce() -> io::Result<T> + Send + 'static,
+    finish: impl FnOnce(T) + Send + 'static,
+) -> io::Result<()> {
     let (sender, receiver) = mpsc::channel();
-    Builder::new().spawn(move || match isolate_thread().and_then(|()| start()) {
+    Builder::new().spawn(move || match isolate_thread(descriptors).and_then(|()| start()) {
         Ok(value) => {
             let _ = sender.send(Ok(()));
             finish(value);
@@ -49,15 +58,20 @@ pub(crate) fn duplicate_descriptor(thread_id: u32, descriptor: RawFd) -> io::Res
     Ok(pidfd_getfd(owner, descriptor, PidfdGetfdFlags::empty())?)
 }
 
-fn isolate_thread() -> io::Result<()> {
+fn isolate_thread(mut kept_descriptors: Vec<RawFd>) -> io::Result<()> {
     // The runtime's signal handler writes to one of its descriptors.
     SigSet::all().thread_block()?;
-    // SAFETY: Only this new thread loses descriptors, and it uses none but the standard streams.
-    check_result(unsafe {
-        libc::syscall(libc::SYS_close_range, 3, u32::MAX, libc::CLOSE_RANGE_UNSHARE)
-    })
-}
-
-fn check_result(result: libc::c_long) -> io::Result<()> {
-    Ok(nix::Error::result(result).map(drop)?)
+    kept_descriptors.push(libc::STDERR_FILENO);
+    kept_descriptors.sort_unstable();
+    let mut last = RawFd::MAX;
+    for kept in kept_descriptors.into_iter().rev() {
+        if kept < last {
+            // SAFETY: Only this new thread loses descriptors, and it uses only those that it keeps.
+            nix::Error::result(unsafe {
+                libc::syscall(libc::SYS_close_range, kept + 1, last, libc::CLOSE_RANGE_UNSHARE)
+            })?;
+        }
+        last = kept - 1;
+    }
+    Ok(())
 }

@@ -5,20 +5,21 @@ use std::io::{self, IoSliceMut};
 
 use nix::sys::uio::{RemoteIoVec, process_vm_readv};
 use nix::unistd::Pid;
+use serde::{Deserialize, Serialize};
 use tokio::task::spawn_blocking;
 
 /// The unread part of a list of buffers in the address space of a thread.
-#[derive(Clone, Default, PartialEq)]
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct CallerBuffers {
     thread_id: u32,
-    buffers: VecDeque<RemoteIoVec>,
+    /// The address and the length of each buffer.
+    buffers: VecDeque<[usize; 2]>,
 }
 
 impl CallerBuffers {
     /// Each of `buffers` is an address and a length.
     pub(crate) fn new(thread_id: u32, buffers: &[[u64; 2]]) -> Self {
-        let convert =
-            |&[base, len]: &[u64; 2]| RemoteIoVec { base: base as usize, len: len as usize };
+        let convert = |buffer: &[u64; 2]| buffer.map(|word| word as usize);
         Self { thread_id, buffers: buffers.iter().map(convert).collect() }
     }
 
@@ -29,7 +30,7 @@ impl CallerBuffers {
     }
 
     pub(crate) fn count_bytes(&self) -> u64 {
-        self.buffers.iter().map(|buffer| buffer.len as u64).fold(0, u64::saturating_add)
+        self.buffers.iter().map(|&[_, length]| length as u64).fold(0, u64::saturating_add)
     }
 
     pub(crate) fn skip_bytes(&mut self, length: usize) {
@@ -56,11 +57,11 @@ impl CallerBuffers {
     fn take_prefix(&mut self, mut length: usize) -> Vec<RemoteIoVec> {
         let mut prefix = Vec::new();
         while length > 0
-            && let Some(RemoteIoVec { base, len }) = self.buffers.pop_front()
+            && let Some([base, len]) = self.buffers.pop_front()
         {
             prefix.push(RemoteIoVec { base, len: len.min(length) });
             if len > length {
-                self.buffers.push_front(RemoteIoVec { base: base + length, len: len - length });
+                self.buffers.push_front([base + length, len - length]);
             }
             length = length.saturating_sub(len);
         }

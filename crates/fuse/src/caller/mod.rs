@@ -19,6 +19,7 @@ use std::{fs, io};
 
 use fuser::INodeNo;
 use rustix::fs::CWD;
+use serde::{Deserialize, Serialize};
 
 use crate::caller::cached_status::{get_device, read_cached_status};
 use crate::caller::thread_status::{StatField, read_stat_field};
@@ -28,7 +29,7 @@ const IO_URING_FUNCTIONS: [&str; 6] =
     ["io_read", "io_write", "io_read_fixed", "io_write_fixed", "tctx_task_work", "io_wq_worker"];
 
 /// The thread and the file of a request.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct Caller {
     pub(crate) thread_id: u32,
     pub(crate) device: Option<u64>,

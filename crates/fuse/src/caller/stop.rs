@@ -12,6 +12,8 @@ use nix::unistd::Pid;
 
 use crate::caller::thread_status::ThreadStatus;
 
+/// The result with which the kernel restarts a call, whichever signals are pending.
+pub(crate) const ERESTARTNOINTR: i64 = -513;
 /// A tracer that has just detached causes the same error as a missing permission.
 const MAX_ATTACH_COUNT: u32 = 32;
 
@@ -81,8 +83,6 @@ pub(crate) fn replace_short_count(_: u32, _: u64, _: i64) -> io::Result<Option<u
 /// error. If that is impossible, it does not run `fail_call`.
 #[cfg(target_arch = "x86_64")]
 pub(crate) fn restart_call(thread_id: u32, fail_call: impl FnOnce()) -> io::Result<()> {
-    /// The result with which the kernel restarts a call, whichever signals are pending.
-    const ERESTARTNOINTR: i64 = -513;
     let stop = CallerStop::attach(thread_id)?;
     fail_call();
     stop.run_after_call(|| {

@@ -9,6 +9,7 @@ use std::time::Duration;
 use std::{fs, io};
 
 use piecelog_client::ByteRange;
+use serde::{Deserialize, Serialize};
 use tokio::task::yield_now;
 
 use crate::caller::Caller;
@@ -33,7 +34,7 @@ const IOCB_CMD_PWRITEV: u16 = 8;
 const SPLICE_CALLS: [libc::c_long; 3] =
     [libc::SYS_sendfile, libc::SYS_splice, libc::SYS_copy_file_range];
 
-#[derive(Clone, Default, PartialEq)]
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct SystemCall {
     pub(crate) byte_count: u64,
     /// Whether the call appends, if `RWF_APPEND` or `RWF_NOAPPEND` overrides its descriptor.
@@ -74,14 +75,14 @@ fn parse_append_flags(flags: u64) -> Option<bool> {
     (flags != 0).then_some(flags == libc::RWF_APPEND)
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Direction {
     Read,
     Write,
 }
 
 /// One read or write request from the kernel.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct Request {
     pub(crate) caller: Caller,
     pub(crate) direction: Direction,

@@ -1,7 +1,9 @@
 //! Unpacks the kernel's requests, and passes them to the layers.
 
 pub(crate) mod attributes;
+pub(crate) mod handshake;
 pub(crate) mod open;
+pub(crate) mod resumption;
 pub(crate) mod waiting;
 
 use std::ffi::OsStr;
@@ -26,6 +28,7 @@ use piecelog_proto::namespace::{self, ExpectedEntry};
 
 use crate::caller::helper_threads::is_own_thread;
 use crate::caller::system_call::MAX_REQUEST_BYTES;
+use crate::dispatch::resumption::{Resumption, get_request_id, is_resent};
 use crate::error::Result;
 use crate::files::Files;
 use crate::files::handles::OpenFile;
@@ -59,6 +62,7 @@ pub(crate) struct Dispatcher {
     files: Arc<Files>,
     locks: Arc<Locks>,
     namespace: Namespace,
+    resumption: Resumption,
 }
 
 impl Dispatcher {
@@ -66,11 +70,11 @@ impl Dispatcher {
         let locks = Arc::new(Locks::new(client.clone(), kernel.clone(), files.clone()));
         let namespace =
             Namespace::new(client.clone(), kernel.clone(), files.clone(), locks.clone());
-        Self { client, kernel, files, locks, namespace }
+        Self { client, kernel, files, locks, namespace, resumption: Resumption::default() }
     }
 
-    fn count_opens(&self) -> usize {
-        self.files.opens.count_items() + self.namespace.listings.count_items()
+    pub(crate) fn count_opens(&self) -> usize {
+        self.files.count_saved_opens() + self.namespace.listings.count_items()
     }
 
     /// Serves the `flush` that the kernel sends at each `close` of `thread_id`.
@@ -91,6 +95,7 @@ impl Dispatcher {
             request.owner == owner && request.inode_number == open_file.inode_number
         };
         self.locks.release_locks(open_file.file.key(), is_released).await;
+        self.save_unlocks(open_file.file.key());
         open_file.get_writer().map_or(Ok(()), Writer::get_close_error)
     }
 }
@@ -218,7 +223,7 @@ impl AsyncFilesystem for Dispatcher {
         };
         let (number, entry) = self.namespace.register_node(node, status);
         self.files.track_open(number, open.handle, flags).await?;
-        Ok((entry, open.into_response()))
+        Ok((entry, open.into_response(get_request_id(context))?))
     }
 
     async fn unlink(&self, context: &RequestContext, parent: INodeNo, name: &OsStr) -> Result<()> {
@@ -299,7 +304,10 @@ impl AsyncFilesystem for Dispatcher {
         {
             return Ok(OpenResponse::new(HELPER_HANDLE, HELPER_OPEN_FLAGS));
         }
-        self.open_number(context, number, flags).await
+        if flags.0 & libc::O_TRUNC != 0 {
+            self.check_change(context)?;
+        }
+        self.open_number(context, number, flags).await?.into_response(get_request_id(context))
     }
 
     async fn read(
@@ -332,6 +340,10 @@ impl AsyncFilesystem for Dispatcher {
                         return Err(error);
                     }
                 }
+                Err(error) if is_direct => {
+                    self.files.restart_inherited_read(context.pid(), number).await;
+                    return Err(error);
+                }
                 result => break result?,
             }
         };
@@ -356,8 +368,13 @@ impl AsyncFilesystem for Dispatcher {
     ) -> Result<u32> {
         let open_file = self.files.opens.get_item(handle)?;
         let (length, is_append) = (data.len() as u32, flags.0 & libc::O_APPEND != 0);
-        let bind_file = || self.locks.bind_change(context.uid(), &open_file.file);
+        let bind_file = || {
+            self.check_lost_locks(context)?;
+            Ok(self.locks.bind_change(context.uid(), &open_file.file))
+        };
         let part = WritePart {
+            request_id: get_request_id(context),
+            is_resent: is_resent(context),
             caller: self.kernel.identify_caller(context.pid(), number),
             offset,
             data: Bytes::from_owner(data),
@@ -427,13 +444,13 @@ impl AsyncFilesystem for Dispatcher {
             (self.files.opens.get_item(source)?, self.files.opens.get_item(target)?);
         let range = ByteRange::new(source_offset, source_offset.saturating_add(length));
         let bound_target = self.locks.bind_change(context.uid(), &target.file);
-        let byte_count = self
-            .files
-            .copy_range(context.pid(), &source, range, &bound_target, target_offset)
-            .await
-            .inspect_err(|&error| {
-                target.get_writer().inspect(|writer| writer.record_failure(error));
-            })?;
+        let copy = async {
+            self.check_change(context)?;
+            self.files.copy_range(context.pid(), &source, range, &bound_target, target_offset).await
+        };
+        let byte_count = copy.await.inspect_err(|&error| {
+            target.get_writer().inspect(|writer| writer.record_failure(error));
+        })?;
         if byte_count > 0 {
             let end = target_offset + byte_count;
             self.files.record_write(target.file.key(), target_number, end).await;
@@ -465,8 +482,10 @@ impl AsyncFilesystem for Dispatcher {
         if handle == HELPER_HANDLE {
             return Ok(());
         }
+        self.forget_open(handle);
         let open_file = self.files.opens.remove_item(handle)?;
         self.locks.release_locks(open_file.file.key(), |request| request.handle == handle).await;
+        self.save_unlocks(open_file.file.key());
         self.kernel.cache.remove_open(open_file.file.key(), handle);
         let root = open_file.root.clone();
         if Arc::into_inner(open_file).is_some_and(|file| file.is_snapshot()) {
@@ -515,6 +534,7 @@ impl AsyncFilesystem for Dispatcher {
         process_id: u32,
         non_blocking: bool,
     ) -> Result<()> {
+        let _request = self.save_lock(context, handle, lock_type)?;
         let (kind, range) = (LockKind::Fcntl, ByteRange::new(start, last + 1));
         let inode_number = self.files.opens.get_item(handle)?.inode_number;
         let request = LockRequest {
@@ -542,6 +562,7 @@ impl AsyncFilesystem for Dispatcher {
         process_id: u32,
         non_blocking: bool,
     ) -> Result<()> {
+        let _request = self.save_lock(context, handle, lock_type)?;
         let (kind, range) = (LockKind::Flock, WHOLE_FILE);
         let inode_number = self.files.opens.get_item(handle)?.inode_number;
         let request = LockRequest {

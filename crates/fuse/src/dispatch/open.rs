@@ -1,6 +1,6 @@
 //! `open`, which involves all layers.
 
-use fuser::asynchronous::{OpenResponse, RequestContext};
+use fuser::asynchronous::RequestContext;
 use fuser::{Errno, INodeNo, OpenFlags, TimeOrNow};
 
 use crate::dispatch::Dispatcher;
@@ -16,7 +16,7 @@ impl Dispatcher {
         context: &RequestContext,
         number: INodeNo,
         flags: OpenFlags,
-    ) -> Result<OpenResponse> {
+    ) -> Result<NewOpen<'_>> {
         let guard = self.kernel.get_node(number)?.open_lock.lock_owned().await;
         let mut node = self.kernel.get_node(number)?;
         let is_reused = node.is_pinned.is_some() && !node.is_open();
@@ -51,7 +51,7 @@ impl Dispatcher {
         self.files.track_open(number, open.handle, flags).await?;
         drop(guard);
         self.locks.advance_if_locked(open.handle).await?;
-        Ok(open.into_response())
+        Ok(open)
     }
 
     /// Opens `node`, and records in it the open file that determines its attributes.

@@ -7,9 +7,9 @@
 use std::ffi::OsStr;
 use std::future::ready;
 use std::io;
-use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use fuser::asynchronous::{
@@ -22,11 +22,13 @@ use fuser::{
     WriteFlags,
 };
 use futures::FutureExt;
-use tokio::sync::RwLock;
+use tokio::sync::{RwLock, SetOnce};
 use tokio::time::sleep;
 
 use crate::caller::thread_status::{ThreadStatus, has_exited, is_exiting};
 use crate::dispatch::Dispatcher;
+use crate::dispatch::handshake::KernelOffer;
+use crate::dispatch::resumption::is_resent;
 use crate::error::Result;
 
 /// A request that ends within this time is completed even for a killed caller.
@@ -39,7 +41,10 @@ const IDLE_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 #[derive(Clone)]
 pub(crate) struct WaitingDispatcher {
-    dispatcher: Arc<Dispatcher>,
+    pub(crate) dispatcher: Arc<Dispatcher>,
+    /// Set once the state of any killed mount is restored.
+    is_ready: Arc<SetOnce<()>>,
+    offer: Arc<OnceLock<KernelOffer>>,
     /// Each request of a caller holds a read guard.
     request_lock: Arc<RwLock<()>>,
     /// The number of running closes whose callers have stopped waiting.
@@ -48,8 +53,14 @@ pub(crate) struct WaitingDispatcher {
 
 impl WaitingDispatcher {
     pub(crate) fn new(dispatcher: Dispatcher) -> Self {
-        let (request_lock, overdue_close_count) = Default::default();
-        Self { dispatcher: Arc::new(dispatcher), request_lock, overdue_close_count }
+        let (is_ready, offer, request_lock, overdue_close_count) = Default::default();
+        Self {
+            dispatcher: Arc::new(dispatcher),
+            is_ready,
+            offer,
+            request_lock,
+            overdue_close_count,
+        }
     }
 
     /// Waits until no file or directory is open and no request is running. No later request is served.
@@ -64,8 +75,12 @@ impl WaitingDispatcher {
         }
     }
 
-    pub(crate) fn count_opens(&self) -> usize {
-        self.dispatcher.count_opens()
+    pub(crate) fn accept_requests(&self) {
+        let _ = self.is_ready.set(());
+    }
+
+    pub(crate) fn get_kernel_offer(&self) -> KernelOffer {
+        *self.offer.get().expect("a session begins with the handshake")
     }
 
     /// Runs `request`, and drops it if its caller is killed. A change may then have been applied.
@@ -75,6 +90,17 @@ impl WaitingDispatcher {
         request: impl Future<Output = Result<T>>,
     ) -> Result<T> {
         let _guard = self.request_lock.read().await;
+        let request = async {
+            self.is_ready.wait().await;
+            if is_resent(context) {
+                self.dispatcher.discard_unanswered_open(context).await;
+                // The caller may be a thread of the killed mount itself.
+                if ThreadStatus::read(context.pid()).is_ok_and(|status| status.is_killed) {
+                    return Err(Errno::EIO);
+                }
+            }
+            request.await
+        };
         tokio::select! {
             biased;
             result = request => result,
@@ -100,11 +126,16 @@ async fn wait_for_kill(context: &RequestContext) {
     }
 }
 
-/// Implements each method by passing its request to the [`Dispatcher`] through `run_request`.
+/// Implements each method by passing its request to the [`Dispatcher`] through `run_request`, after any
+/// method that follows `if`.
 macro_rules! forward_requests {
-    ($(fn $method:ident($($name:ident: $type:ty),*) -> $response:ty;)*) => {$(
+    ($(fn $method:ident($($name:ident: $type:ty),*) -> $response:ty $(, if $check:ident)?;)*) => {$(
         async fn $method(&self, context: &RequestContext, $($name: $type),*) -> Result<$response> {
-            self.run_request(context, self.dispatcher.$method(context, $($name),*)).await
+            let request = async {
+                $(self.dispatcher.$check(context)?;)?
+                self.dispatcher.$method(context, $($name),*).await
+            };
+            self.run_request(context, request).await
         }
     )*};
 }
@@ -115,22 +146,22 @@ impl AsyncFilesystem for WaitingDispatcher {
         fn getattr(number: INodeNo, handle: Option<FileHandle>) -> AttrResponse;
         fn setattr(
             number: INodeNo, changes: SetAttr, handle: Option<FileHandle>, kill_suid_gid: bool
-        ) -> AttrResponse;
+        ) -> AttrResponse, if check_change;
         fn statfs(number: INodeNo) -> StatfsResponse;
         fn mkdir(
             parent: INodeNo, name: &OsStr, mode: Mode, umask: Mode, creator: Owner,
             labels: &[SecurityContext<'_>]
-        ) -> EntryResponse;
+        ) -> EntryResponse, if check_change;
         fn create(
             parent: INodeNo, name: &OsStr, mode: Mode, umask: Mode, flags: OpenFlags,
             kill_suid_gid: bool, creator: Owner, labels: &[SecurityContext<'_>]
-        ) -> (EntryResponse, OpenResponse);
-        fn unlink(parent: INodeNo, name: &OsStr) -> ();
-        fn rmdir(parent: INodeNo, name: &OsStr) -> ();
+        ) -> (EntryResponse, OpenResponse), if check_change;
+        fn unlink(parent: INodeNo, name: &OsStr) -> (), if check_change;
+        fn rmdir(parent: INodeNo, name: &OsStr) -> (), if check_change;
         fn rename(
             parent: INodeNo, name: &OsStr, new_parent: INodeNo, new_name: &OsStr,
             flags: RenameFlags, creator: Option<Owner>
-        ) -> ();
+        ) -> (), if check_change;
         fn opendir(number: INodeNo, flags: OpenFlags) -> OpenResponse;
         fn readdir(
             number: INodeNo, handle: FileHandle, offset: u64, builder: DirEntListBuilder
@@ -146,7 +177,7 @@ impl AsyncFilesystem for WaitingDispatcher {
         ) -> u32;
         fn fallocate(
             number: INodeNo, handle: FileHandle, offset: u64, length: u64, mode: FallocateFlags
-        ) -> ();
+        ) -> (), if check_change;
         fn lseek(number: INodeNo, handle: FileHandle, offset: u64, whence: Whence) -> u64;
         fn copy_file_range(
             source_number: INodeNo, source: FileHandle, source_offset: u64, target_number: INodeNo,
@@ -168,6 +199,7 @@ impl AsyncFilesystem for WaitingDispatcher {
     }
 
     async fn init(&self, config: &mut KernelConfig) -> io::Result<()> {
+        self.offer.get_or_init(|| KernelOffer::new(config));
         self.dispatcher.init(config).await
     }
 
@@ -183,11 +215,11 @@ impl AsyncFilesystem for WaitingDispatcher {
         handle: FileHandle,
         owner: LockOwner,
     ) -> Result<()> {
-        let (dispatcher, thread_id) = (self.dispatcher.clone(), context.pid());
-        let mut close =
-            tokio::spawn(
-                async move { dispatcher.close_file(thread_id, number, handle, owner).await },
-            );
+        let (owned, thread_id) = (self.clone(), context.pid());
+        let mut close = tokio::spawn(async move {
+            owned.is_ready.wait().await;
+            owned.dispatcher.close_file(thread_id, number, handle, owner).await
+        });
         let wait_for_exit = async {
             // A process with many files would otherwise wait that long for each.
             let is_overdue = self.overdue_close_count.load(Relaxed) > 0;
@@ -214,6 +246,7 @@ impl AsyncFilesystem for WaitingDispatcher {
         owner: Option<LockOwner>,
         needs_flush: bool,
     ) -> Result<()> {
+        self.is_ready.wait().await;
         self.dispatcher.release(number, handle, flags, owner, needs_flush).await
     }
 

@@ -39,18 +39,36 @@ pub(crate) struct HandleTable<T> {
 }
 
 impl<T> HandleTable<T> {
-    pub(crate) fn new() -> Self {
-        Self { items: Mutex::default(), next_handle: AtomicU64::new(1) }
+    pub(crate) fn new(counter_start: u64) -> Self {
+        Self { items: Mutex::default(), next_handle: AtomicU64::new(counter_start + 1) }
+    }
+
+    pub(crate) fn allocate_handle(&self) -> FileHandle {
+        FileHandle(self.next_handle.fetch_add(1, Ordering::Relaxed))
+    }
+
+    pub(crate) fn insert_at(&self, handle: FileHandle, item: Arc<T>) {
+        self.items.lock().insert(handle, item);
     }
 
     pub(crate) fn insert_item(&self, item: Arc<T>) -> FileHandle {
-        let handle = FileHandle(self.next_handle.fetch_add(1, Ordering::Relaxed));
-        self.items.lock().insert(handle, item);
+        let handle = self.allocate_handle();
+        self.insert_at(handle, item);
         handle
     }
 
+    /// An unknown handle is one of a killed mount that could not be restored.
     pub(crate) fn get_item(&self, handle: FileHandle) -> Result<Arc<T>> {
-        self.items.lock().get(&handle).cloned().ok_or(Errno::EBADF)
+        self.items.lock().get(&handle).cloned().ok_or(Errno::ESTALE)
+    }
+
+    pub(crate) fn list_entries(
+        &self,
+        is_selected: impl Fn(&T) -> bool,
+    ) -> Vec<(FileHandle, Arc<T>)> {
+        let items = self.items.lock();
+        let entries = items.iter().filter(|(_, item)| is_selected(item));
+        entries.map(|(&handle, item)| (handle, item.clone())).collect()
     }
 
     pub(crate) fn list_items(&self, is_selected: impl Fn(&T) -> bool) -> Vec<Arc<T>> {

@@ -11,6 +11,7 @@ use piecelog_proto::namespace::{HoldFiles, MAX_HELD_FILES};
 use tokio::time::Instant;
 
 use crate::error::{Result, convert_error};
+use crate::saved_state::{SavedState, StateKey};
 
 /// A closed file stays held for up to this long, so that opening it again needs no request.
 const MAX_IDLE_DURATION: Duration = Duration::from_millis(500);
@@ -35,9 +36,12 @@ pub(crate) struct Hold {
 }
 
 impl HeldFiles {
-    pub(crate) fn new(client: Client) -> Self {
-        let holder = client.router().pool().environment().generate_random();
-        let request = HoldFiles { holder, revision: 0, files: Vec::new() };
+    /// The first report of a successor replaces the holds of the killed mount.
+    pub(crate) fn new(client: Client, saved: &SavedState) -> Self {
+        let generate_id = || client.router().pool().environment().generate_random();
+        let holder = saved.find_value(StateKey::HoldOwner).unwrap_or_else(generate_id);
+        saved.save_value(StateKey::HoldOwner, &holder);
+        let request = HoldFiles { holder, revision: saved.get_counter_start(), files: Vec::new() };
         Self {
             client,
             open_counts: Mutex::default(),
@@ -50,9 +54,14 @@ impl HeldFiles {
         require_capacity(&self.open_counts.lock())
     }
 
-    pub(crate) async fn hold_file(self: &Arc<Self>, key: FileKey) -> Result<Hold> {
+    /// Like [`Self::hold_file`], but the root group learns of the hold only with the next report.
+    pub(crate) fn add_hold(self: &Arc<Self>, key: FileKey) -> Result<Hold> {
         add_open(&mut self.open_counts.lock(), key)?;
-        let hold = Hold { held_files: self.clone(), key };
+        Ok(Hold { held_files: self.clone(), key })
+    }
+
+    pub(crate) async fn hold_file(self: &Arc<Self>, key: FileKey) -> Result<Hold> {
+        let hold = self.add_hold(key)?;
         let mut report = self.last_report.lock().await;
         if report.time.is_none() || report.request.files.binary_search(&key).is_err() {
             self.send_report(&mut report).await?;

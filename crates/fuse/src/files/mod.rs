@@ -10,6 +10,8 @@ pub(crate) mod parallel_readahead;
 pub(crate) mod pending_version;
 pub(crate) mod pinned_version;
 pub(crate) mod prefetch;
+pub(crate) mod saved_opens;
+pub(crate) mod saved_writes;
 pub(crate) mod status;
 pub(crate) mod unfinished_calls;
 pub(crate) mod writer;
@@ -34,13 +36,14 @@ pub(crate) struct Files {
 
 impl Files {
     pub(crate) fn new(client: Client, kernel: Arc<KernelState>) -> Self {
-        let held_files = Arc::new(HeldFiles::new(client.clone()));
+        let held_files = Arc::new(HeldFiles::new(client.clone(), &kernel.saved));
+        let counter_start = kernel.saved.get_counter_start();
         Self {
             client,
             kernel,
-            opens: HandleTable::new(),
+            opens: HandleTable::new(counter_start),
             held_files,
-            private_numbers: Mutex::default(),
+            private_numbers: Mutex::new(PrivateNumbers(counter_start)),
         }
     }
 }

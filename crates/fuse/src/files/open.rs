@@ -15,6 +15,7 @@ use crate::files::Files;
 use crate::files::handles::{Access, OpenFile};
 use crate::files::parallel_readahead::ParallelReadahead;
 use crate::files::pinned_version::PinnedVersion;
+use crate::files::saved_writes::SavedWrites;
 use crate::files::writer::Writer;
 use crate::kernel_cache::attributes::VersionStatus;
 use crate::kernel_cache::nodes::Node;
@@ -27,10 +28,11 @@ pub(crate) struct NewOpen<'a> {
 }
 
 impl NewOpen<'_> {
-    pub(crate) fn into_response(self) -> OpenResponse {
+    pub(crate) fn into_response(self, request_id: u64) -> Result<OpenResponse> {
+        self.files.save_open(self.handle, request_id)?;
         let response = OpenResponse::new(self.handle, self.flags);
         std::mem::forget(self);
-        response
+        Ok(response)
     }
 }
 
@@ -95,6 +97,7 @@ impl Files {
             require_shareable_node(!node.has_been_pinned)?;
             self.kernel.require_read_guard()?;
         }
+        let handle = self.opens.allocate_handle();
         let hold = self.held_files.hold_file(key).await?;
         let (file, access) = if is_snapshot {
             let (file, selector) =
@@ -119,13 +122,7 @@ impl Files {
                 truncation.map_err(convert_error)?;
             }
             let is_writable = flags.0 & libc::O_ACCMODE != libc::O_RDONLY;
-            let writer = Writer::new(
-                self.kernel.options,
-                self.client.options().timeout,
-                *self.kernel.device.wait().await,
-                is_writable,
-            );
-            (file, Access::Latest(Box::new(writer)))
+            (file, Access::Latest(self.create_writer(handle, is_writable).await))
         };
         let version = match &access {
             Access::Snapshot(pinned) => pinned.get_status().version,
@@ -162,7 +159,14 @@ impl Files {
         // would overwrite the bytes of other writers.
         let direct_flags = FopenFlags::FOPEN_DIRECT_IO | FopenFlags::FOPEN_PARALLEL_DIRECT_WRITES;
         let open_flags = if is_snapshot { FopenFlags::empty() } else { direct_flags };
-        Ok(NewOpen { files: self, handle: self.opens.insert_item(file), flags: open_flags })
+        self.opens.insert_at(handle, file);
+        Ok(NewOpen { files: self, handle, flags: open_flags })
+    }
+
+    pub(crate) async fn create_writer(&self, handle: FileHandle, is_writable: bool) -> Box<Writer> {
+        let (timeout, device) = (self.client.options().timeout, *self.kernel.device.wait().await);
+        let saved = SavedWrites::new(self.kernel.saved.clone(), handle);
+        Box::new(Writer::new(self.kernel.options, timeout, device, saved, is_writable))
     }
 }
 

@@ -9,21 +9,40 @@ use std::collections::VecDeque;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use piecelog_client::ByteRange;
+use piecelog_proto::log::CommitResult;
 use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
 
 use crate::caller::system_call::{Request, SystemCall, inspect_call};
 use crate::files::prefetch::concatenate_chunks;
 
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct UnfinishedCall {
     pub(crate) first_request: Request,
     pub(crate) arguments: SystemCall,
     /// The offsets of the requests that are still to come.
     pub(crate) remainder: ByteRange,
     /// The content of `remainder` for a read, up to the end of the file, or for an append.
+    #[serde(skip)]
     pub(crate) chunks: VecDeque<Bytes>,
+    /// Present for an append. Its commit sets it to the offset of the data.
+    pub(crate) append_offset: Option<u64>,
 }
 
 impl UnfinishedCall {
+    /// Returns the offsets of all requests.
+    pub(crate) fn get_range(&self) -> ByteRange {
+        ByteRange::new(self.first_request.offset, self.remainder.end)
+    }
+
+    pub(crate) fn record_commit(&mut self, result: CommitResult) {
+        self.append_offset = self.append_offset.and(Some(result.previous_size));
+    }
+
+    pub(crate) fn clone_without_data(&self) -> Self {
+        Self { arguments: self.arguments.clone(), chunks: VecDeque::new(), ..*self }
+    }
+
     /// Advances by `length` bytes, and returns their part of `chunks`.
     pub(crate) fn take_part(&mut self, length: u64) -> Bytes {
         self.remainder.start += length;

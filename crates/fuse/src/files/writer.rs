@@ -26,6 +26,7 @@ use crate::caller::system_call::{
 use crate::caller::thread_status::find_file_size_limit;
 use crate::error::{Result, convert_error, convert_read_error, repeat_attempts};
 use crate::files::pending_version::PendingVersion;
+use crate::files::saved_writes::{SavedWrite, SavedWrites};
 use crate::files::unfinished_calls::{UnfinishedCall, UnfinishedCalls};
 use crate::options::MountOptions;
 
@@ -36,6 +37,9 @@ const OVERLAP_BYTES: usize = 4096;
 
 /// One write request from the kernel.
 pub(crate) struct WritePart {
+    pub(crate) request_id: u64,
+    /// Whether a killed mount has received the request.
+    pub(crate) is_resent: bool,
     pub(crate) caller: Caller,
     pub(crate) offset: u64,
     pub(crate) data: Bytes,
@@ -56,6 +60,7 @@ pub(crate) struct Writer {
     options: MountOptions,
     timeout: Duration,
     calls: UnfinishedCalls,
+    saved: SavedWrites,
     failures: Mutex<WriteFailures>,
     pub(crate) is_writable: bool,
     pub(crate) append_position: Arc<AppendPosition>,
@@ -88,6 +93,7 @@ impl Writer {
         options: MountOptions,
         timeout: Duration,
         device: u64,
+        saved: SavedWrites,
         is_writable: bool,
     ) -> Self {
         Self {
@@ -95,6 +101,7 @@ impl Writer {
             timeout,
             calls: UnfinishedCalls::default(),
             failures: Mutex::default(),
+            saved,
             is_writable,
             append_position: Arc::new(AppendPosition::new(device)),
         }
@@ -103,21 +110,60 @@ impl Writer {
     /// Only the first part of a call calls `bind_file`.
     pub(crate) async fn write_part(
         &self,
-        bind_file: impl FnOnce() -> File,
+        bind_file: impl FnOnce() -> Result<File>,
         part: WritePart,
     ) -> Result<()> {
-        let (request, data) = (part.describe_request(), &part.data);
-        if let Some(mut call) = self.calls.take_continued_call(request).await
-            && !is_new_append(&call.take_part(request.length), data, &call.arguments.buffers).await
-        {
+        let write = async {
+            let inherited = self.saved.take_inherited(part.caller.thread_id);
+            let has_predecessor = inherited.is_some();
+            let (call, needs_correction) = match self.find_stored_call(&part, inherited).await? {
+                // The kill of the predecessor has also ended its correction.
+                Some(call) => (call, has_predecessor),
+                None => (self.store_call(&bind_file()?, &part).await?, true),
+            };
+            self.saved.save_stored_call(part.request_id, &call);
+            if needs_correction {
+                self.correct_result(&call).await?;
+            }
             self.calls.keep_call(call);
-            return Ok(());
+            Ok(())
+        };
+        write.await.inspect_err(|&error| self.record_failure(error))
+    }
+
+    /// Takes over the failure and the writes of a killed mount.
+    pub(crate) async fn restore_writes(&self, file: &File) {
+        self.saved.find_failure().inspect(|&error| self.record_failure(error));
+        self.saved.inherit_writes(file).await;
+    }
+
+    /// Returns the stored call to which `part` belongs, advanced beyond it. `inherited` is the last write
+    /// of its thread that a killed mount has saved.
+    async fn find_stored_call(
+        &self,
+        part: &WritePart,
+        inherited: Option<SavedWrite>,
+    ) -> Result<Option<UnfinishedCall>> {
+        match inherited {
+            Some(write) if write.request_id == part.request_id => {
+                return if write.pending_commit.is_none() {
+                    Ok(Some(write.call))
+                } else {
+                    Err(Errno::EIO)
+                };
+            }
+            Some(SavedWrite { call, pending_commit: None, .. }) => self.calls.keep_call(call),
+            _ => {}
         }
-        let result = self.store_call(&bind_file(), &part).await;
-        let mut call = result.inspect_err(|&error| self.record_failure(error))?;
-        call.take_part(request.length);
-        self.calls.keep_call(call);
-        Ok(())
+        // All threads outside the PID namespace have the ID 0, and replace each other's saved writes.
+        if part.is_resent && part.caller.thread_id == 0 {
+            return Err(Errno::EIO);
+        }
+        let request = part.describe_request();
+        let Some(mut call) = self.calls.take_continued_call(request).await else { return Ok(None) };
+        let stored_data = call.take_part(request.length);
+        let is_new = is_new_append(&stored_data, &part.data, &call.arguments.buffers).await;
+        Ok((!is_new).then_some(call))
     }
 
     /// Makes `fsync` and `close` fail too, because some libraries ignore the result of a write.
@@ -127,6 +173,7 @@ impl Writer {
         // A local file system would refuse such arguments too.
         if !matches!(error, Errno::EFAULT | Errno::EFBIG | Errno::EINVAL) {
             (failures.close_error, failures.sync_error) = (Some(error), Some(error));
+            self.saved.save_failure(error);
         }
     }
 
@@ -181,7 +228,13 @@ impl Writer {
                     })
                 };
                 let chunks = repeat_attempts(self.timeout, Errno::ETIMEDOUT, attempt).await?;
-                UnfinishedCall { first_request: request, arguments, remainder, chunks }
+                UnfinishedCall {
+                    first_request: request,
+                    arguments,
+                    remainder,
+                    chunks,
+                    append_offset: None,
+                }
             }
         };
         let data = call.take_part(length);
@@ -194,6 +247,7 @@ impl Writer {
     /// Discards the remainder of any call during which `thread_id` was killed.
     pub(crate) fn forget_call(&self, thread_id: u32) {
         self.calls.remove_call(thread_id);
+        self.saved.forget_thread(thread_id);
     }
 
     /// Returns `None` for an unknown call that the options accept.
@@ -203,7 +257,7 @@ impl Writer {
         })
     }
 
-    /// Stores the whole call that begins with `part`.
+    /// Stores the whole call that begins with `part`, and returns it advanced beyond that.
     async fn store_call(&self, file: &File, part: &WritePart) -> Result<UnfinishedCall> {
         let request = part.describe_request();
         let arguments = self.describe_call(request).await?;
@@ -217,20 +271,23 @@ impl Writer {
             (false, _) => TransactionMode::Write,
         };
         let arguments = arguments.unwrap_or_else(|| SystemCall::from_request(request.length));
-        let remainder = compute_call_range(request, arguments.byte_count)?;
+        let range = compute_call_range(request, arguments.byte_count)?;
         let mut call = UnfinishedCall {
             first_request: request,
             arguments,
-            remainder,
+            remainder: ByteRange::new(range.start + request.length, range.end),
             chunks: VecDeque::new(),
+            append_offset: is_append.then_some(0),
         };
         if is_append && call.arguments.moved_descriptor.is_some() {
             self.require_append_position(file, request).await?;
         }
-        let attempt = || try_commit(file, mode, &call, part.data.clone());
+        let file = self.saved.observe_commits(file, part.request_id, &call);
+        let attempt = || try_commit(&file, mode, &call, part.data.clone());
         let (commit, chunks) = repeat_attempts(self.timeout, Errno::EIO, attempt).await?;
-        call.chunks = chunks;
-        self.correct_result(&call, is_append.then_some(commit.previous_size)).await?;
+        call.record_commit(commit);
+        (call.remainder, call.chunks) = (range, chunks);
+        call.take_part(request.length);
         Ok(call)
     }
 
@@ -251,15 +308,11 @@ impl Writer {
         Err(Errno::EPERM)
     }
 
-    /// Corrects the count and the position that the kernel computes for the stored `call`. An append has
-    /// been stored at `append_offset`.
-    async fn correct_result(
-        &self,
-        call: &UnfinishedCall,
-        append_offset: Option<u64>,
-    ) -> Result<()> {
-        let (thread_id, range) = (call.first_request.caller.thread_id, call.remainder);
-        if let Some((descriptor, offset)) = call.arguments.moved_descriptor.zip(append_offset) {
+    /// Corrects the count and the position that the kernel computes for the stored `call`.
+    async fn correct_result(&self, call: &UnfinishedCall) -> Result<()> {
+        let (thread_id, range) = (call.first_request.caller.thread_id, call.get_range());
+        if let Some((descriptor, offset)) = call.arguments.moved_descriptor.zip(call.append_offset)
+        {
             let end = offset + range.len();
             match self.append_position.correct_after_call(thread_id, descriptor, range, end).await {
                 Ok(true) => return Ok(()),
@@ -313,7 +366,7 @@ async fn try_commit(
     call: &UnfinishedCall,
     first_part: Bytes,
 ) -> Result<(CommitResult, VecDeque<Bytes>)> {
-    let (range, is_append) = (call.remainder, mode == TransactionMode::Append);
+    let (range, is_append) = (call.get_range(), mode == TransactionMode::Append);
     let mut appended_chunks = VecDeque::new();
     let mut chunks = read_call_data(call.arguments.buffers.clone(), range, first_part)
         .await?
@@ -329,7 +382,7 @@ async fn try_commit(
 /// Makes the stored `call` return its whole length. The kernel would end it at the first later part
 /// whose buffer has become inaccessible.
 async fn complete_byte_count(call: &UnfinishedCall) {
-    let (request, range) = (call.first_request, call.remainder);
+    let (request, range) = (call.first_request, call.get_range());
     if call.arguments.returns_count && request.length < range.len() {
         let (thread_id, descriptor) = (request.caller.thread_id, call.arguments.moved_descriptor);
         correct_short_call(thread_id, range, range.len() as i64, descriptor, range.end).await;

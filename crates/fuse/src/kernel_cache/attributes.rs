@@ -6,6 +6,7 @@ use fuser::{FileAttr, FileType};
 use piecelog_client::{EntryKind, FileStatus, Version};
 use piecelog_proto::namespace::{ModificationTime, Owner};
 use rustix::process::{getgid, getuid};
+use serde::{Deserialize, Serialize};
 
 use crate::kernel_cache::nodes::Node;
 
@@ -13,7 +14,7 @@ use crate::kernel_cache::nodes::Node;
 const PREFERRED_IO_BYTES: u32 = 1 << 20;
 
 /// The attributes of one version of a file.
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct VersionStatus {
     pub(crate) version: Version,
     pub(crate) size: u64,

@@ -53,8 +53,7 @@ impl Node {
 }
 
 /// Allocates the numbers that only one open has.
-#[derive(Default)]
-pub(crate) struct PrivateNumbers(u64);
+pub(crate) struct PrivateNumbers(pub(crate) u64);
 
 impl PrivateNumbers {
     pub(crate) fn allocate_number(&mut self) -> INodeNo {

@@ -3,7 +3,7 @@
 pub(crate) mod attribute_lookups;
 pub(crate) mod attributes;
 pub(crate) mod event_marks;
-pub(crate) mod guard_holder;
+pub(crate) mod guard_descriptors;
 pub(crate) mod inode_numbers;
 pub(crate) mod latest_nodes;
 pub(crate) mod mount_root;
@@ -28,9 +28,11 @@ use crate::kernel_cache::latest_nodes::KernelCache;
 use crate::kernel_cache::nodes::{Node, NodeTable};
 use crate::kernel_cache::read_guard::ReadGuard;
 use crate::options::MountOptions;
+use crate::saved_state::SavedState;
 
 pub(crate) struct KernelState {
     pub(crate) options: MountOptions,
+    pub(crate) saved: Arc<SavedState>,
     pub(crate) notifier: OnceLock<Notifier>,
     /// The `st_dev` of all files.
     pub(crate) device: Arc<SetOnce<u64>>,
@@ -40,13 +42,14 @@ pub(crate) struct KernelState {
 }
 
 impl KernelState {
-    pub(crate) fn new(directory: &Path, options: MountOptions) -> Self {
+    pub(crate) fn new(saved: Arc<SavedState>, directory: &Path, options: MountOptions) -> Self {
         let device = Arc::new(SetOnce::new());
         Self {
             options,
             notifier: OnceLock::new(),
             device: device.clone(),
-            nodes: Mutex::new(NodeTable::new()),
+            nodes: Mutex::new(NodeTable::new(saved.clone())),
+            saved,
             cache: KernelCache::new(AttributeLookups::new(directory, device)),
             read_guard: ReadGuard::default(),
         }

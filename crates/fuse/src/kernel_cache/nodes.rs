@@ -10,16 +10,18 @@ use std::sync::{Arc, Weak};
 use fuser::{Errno, INodeNo};
 use piecelog_client::{EntryKey, FileKey, Inode, InodeId, VersionSelector};
 use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
 
 use crate::error::Result;
 use crate::kernel_cache::attributes::VersionStatus;
+use crate::saved_state::{SavedState, StateKey};
 
 /// What this layer needs of an open file.
 pub(crate) trait NodeOpen: Any + Send + Sync {
     fn get_inode_number(&self) -> INodeNo;
 }
 
-#[derive(Clone)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Node {
     /// The directory entry by which the kernel knows the node, without a selector.
     pub(crate) key: EntryKey,
@@ -29,6 +31,7 @@ pub(crate) struct Node {
     /// Whether the node of a tag has the `st_ino` of its version instead of that of the tag.
     pub(crate) needs_version_number: bool,
     /// The first of the current opens of the node.
+    #[serde(skip)]
     pub(crate) first_open: Option<Weak<dyn NodeOpen>>,
     /// The last attributes that the kernel received.
     pub(crate) reported_status: Option<VersionStatus>,
@@ -41,9 +44,11 @@ pub(crate) struct Node {
     /// Whether `read_guard` has added fanotify marks to the node.
     pub(crate) has_marks: bool,
     /// Held while the node is opened or its pinned version advances.
+    #[serde(skip)]
     pub(crate) open_lock: Arc<tokio::sync::Mutex<()>>,
     /// For each thread whose call `read_guard` may restart, the kernel's least size since that call.
     /// An entry remains if the restarted call fails before its event.
+    #[serde(skip)]
     pub(crate) min_sizes: FxHashMap<u32, u64>,
 }
 
@@ -107,15 +112,37 @@ pub(crate) struct NodeTable {
     /// The kernel allows only one node per directory.
     directories: FxHashMap<InodeId, INodeNo>,
     last_number: u64,
+    /// Has the directories, which a process can use without a lookup as its working directory.
+    saved: Arc<SavedState>,
 }
 
 impl NodeTable {
-    pub(crate) fn new() -> Self {
-        let mut table =
-            Self { nodes: FxHashMap::default(), directories: FxHashMap::default(), last_number: 0 };
+    pub(crate) fn new(saved: Arc<SavedState>) -> Self {
+        let mut table = Self {
+            nodes: FxHashMap::default(),
+            directories: FxHashMap::default(),
+            last_number: 0,
+            saved,
+        };
         let root = table.add_lookup(Node::new_root());
         assert_eq!(root, INodeNo::ROOT);
+        table.last_number += table.saved.get_counter_start();
+        for key in table.saved.list_keys(..) {
+            if let StateKey::Directory { number } = key {
+                let node = table.saved.find_value(key).expect("the key is listed");
+                table.restore_node(INodeNo(number), node);
+            }
+        }
         table
+    }
+
+    /// Adds a node of a killed mount, unless it is present. The number of its lookups is unknown, so it
+    /// is never removed.
+    pub(crate) fn restore_node(&mut self, number: INodeNo, node: Node) -> &mut Node {
+        if node.entry.is_directory() {
+            self.directories.insert(node.entry.id, number);
+        }
+        &mut self.nodes.entry(number).or_insert((node, u64::MAX / 2)).0
     }
 
     pub(crate) fn get_node(&mut self, number: INodeNo) -> Result<&mut Node> {
@@ -126,7 +153,10 @@ impl NodeTable {
         self.last_number += 1;
         let mut number = INodeNo(self.last_number);
         if node.entry.is_directory() {
-            number = *self.directories.entry(node.entry.id).or_insert(number);
+            number = *self.directories.entry(node.entry.id).or_insert_with(|| {
+                self.saved.save_value(StateKey::Directory { number: number.0 }, &node);
+                number
+            });
         }
         let key = node.key.clone();
         let (known, lookup_count) = self.nodes.entry(number).or_insert((node, 0));
@@ -146,7 +176,11 @@ impl NodeTable {
         let Some((node, lookup_count)) = self.nodes.get_mut(&number) else { return };
         *lookup_count -= count;
         if *lookup_count == 0 {
-            self.directories.remove(&node.entry.id);
+            if node.entry.is_directory() {
+                self.directories.remove(&node.entry.id);
+                let key = StateKey::Directory { number: number.0 };
+                self.saved.remove_values(key..=key);
+            }
             self.nodes.remove(&number);
         }
     }

@@ -5,7 +5,7 @@
 //! the rejected designs.
 
 use std::hash::BuildHasher;
-use std::os::fd::{AsRawFd, BorrowedFd};
+use std::os::fd::{AsRawFd, BorrowedFd, OwnedFd};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock, mpsc};
 use std::{io, mem, thread};
@@ -13,8 +13,7 @@ use std::{io, mem, thread};
 use fuser::{Errno, INodeNo};
 use futures::future::join_all;
 use nix::sys::fanotify::{
-    EventFFlags, Fanotify, FanotifyEvent, FanotifyResponse, InitFlags, MarkFlags, MaskFlags,
-    Response,
+    Fanotify, FanotifyEvent, FanotifyResponse, MarkFlags, MaskFlags, Response,
 };
 use parking_lot::Mutex;
 use rustc_hash::{FxBuildHasher, FxHashMap};
@@ -23,19 +22,17 @@ use tokio::runtime::{Builder, Runtime};
 use tokio::sync::SetOnce;
 
 use crate::caller::cached_status::read_cached_status;
-use crate::caller::helper_threads::start_helper_thread;
+use crate::caller::helper_threads::start_helper_thread_with;
 use crate::caller::stop::restart_call;
 use crate::caller::system_call::{ReadKind, classify_read};
 use crate::error::Result;
 use crate::kernel_cache::KernelState;
 use crate::kernel_cache::event_marks::MarkRemoval;
-use crate::kernel_cache::guard_holder::{MAX_EVENT_DESCRIPTOR, start_holder, watch_unmount};
+use crate::kernel_cache::guard_descriptors::{
+    GROUP_COUNT, GuardDescriptors, MAX_EVENT_DESCRIPTOR, deny_received_events, watch_unmount,
+};
 use crate::kernel_cache::nodes::Node;
 use crate::kernel_cache::service_manager::store_groups;
-
-/// A response wakes all callers that wait on its group, so the nodes are spread over several. By
-/// default, Linux allows 128 groups per user.
-const GROUP_COUNT: usize = 3;
 
 #[derive(Default)]
 pub(crate) struct ReadGuard {
@@ -62,16 +59,61 @@ impl ReadGuard {
 }
 
 impl KernelState {
-    pub(crate) async fn start_read_guard(self: &Arc<Self>, directory: PathBuf) {
-        let kernel = self.clone();
-        let start = move || start_listeners(&kernel, &directory);
-        let result = start_helper_thread(start, drop).await;
+    /// Guards the new file system on `directory`. Returns `None` without fanotify.
+    pub(crate) async fn start_read_guard(
+        self: &Arc<Self>,
+        directory: PathBuf,
+    ) -> Option<GuardDescriptors> {
+        let start_guard = async {
+            let descriptors = GuardDescriptors::create()?;
+            let add_marks = move |unmount_watch: &OwnedFd, groups: &[Fanotify]| {
+                watch_unmount(unmount_watch, &directory)?;
+                store_groups(unmount_watch, groups);
+                let flags = MarkFlags::FAN_MARK_ADD | MarkFlags::FAN_MARK_FILESYSTEM;
+                Ok(groups[0].mark(flags, MaskFlags::FAN_ACCESS_PERM, CWD, Some(&directory))?)
+            };
+            self.start_guard_threads(descriptors, add_marks).await.map(|()| descriptors)
+        };
+        let result = start_guard.await;
         if let Err(error) = &result
             && !self.options.allow_cached_size
         {
             tracing::warn!(%error, "{MISSING_GUARD_MESSAGE}");
         }
         let _ = self.read_guard.is_running.set(result.is_ok());
+        result.ok()
+    }
+
+    /// Continues with the `descriptors` that [`Self::start_read_guard`] has returned in a killed mount.
+    pub(crate) async fn resume_read_guard(
+        self: &Arc<Self>,
+        descriptors: Option<GuardDescriptors>,
+    ) -> io::Result<()> {
+        if let Some(descriptors) = descriptors {
+            let deny_events = |_: &OwnedFd, groups: &[Fanotify]| {
+                groups.iter().for_each(deny_received_events);
+                Ok(())
+            };
+            self.start_guard_threads(descriptors, deny_events).await?;
+        }
+        let _ = self.read_guard.is_running.set(descriptors.is_some());
+        Ok(())
+    }
+
+    /// Runs `prepare` with the unmount watch and the groups, and then starts the listeners.
+    async fn start_guard_threads(
+        self: &Arc<Self>,
+        descriptors: GuardDescriptors,
+        prepare: impl FnOnce(&OwnedFd, &[Fanotify]) -> io::Result<()> + Send + 'static,
+    ) -> io::Result<()> {
+        let kernel = self.clone();
+        let start = move || {
+            // SAFETY: The helper thread has its own copies of the descriptors.
+            let (unmount_watch, groups) = unsafe { descriptors.adopt() };
+            prepare(&unmount_watch, &groups)?;
+            start_listeners(&kernel, groups.into())
+        };
+        start_helper_thread_with(descriptors.list_numbers(), start, drop).await
     }
 
     /// Must precede each lookup, because a file that is opened before the start causes no events.
@@ -105,25 +147,14 @@ const MISSING_GUARD_MESSAGE: &str = "cannot use fanotify, so the mount refuses t
     read-write or as NAME@; run it as root within fs.fanotify.max_user_groups and \
     fs.inotify.max_user_instances, or pass --allow-cached-size";
 
-fn start_listeners(kernel: &Arc<KernelState>, directory: &Path) -> io::Result<()> {
-    // The kernel would allow the calls that do not fit into a limited queue.
-    let flags =
-        InitFlags::FAN_CLASS_CONTENT | InitFlags::FAN_REPORT_TID | InitFlags::FAN_UNLIMITED_QUEUE;
-    // A blocking open would wait for the holder of a lease.
-    let event_flags = EventFFlags::O_RDONLY | EventFFlags::O_NONBLOCK | EventFFlags::O_CLOEXEC;
-    let create_group = |_| Fanotify::init(flags, event_flags);
-    let groups: Arc<[_]> = (0..GROUP_COUNT).map(create_group).collect::<nix::Result<_>>()?;
-    let unmount_watch = watch_unmount(directory)?;
-    store_groups(&unmount_watch, &groups);
-    start_holder(unmount_watch, groups.clone())?;
+fn start_listeners(kernel: &Arc<KernelState>, groups: Arc<[Fanotify]>) -> io::Result<()> {
     kernel.start_mark_removals(groups.clone())?;
     for index in 0..GROUP_COUNT {
         let runtime = Builder::new_current_thread().enable_time().build()?;
         let listener = Arc::new(Listener { kernel: kernel.clone(), groups: groups.clone(), index });
         thread::Builder::new().spawn(move || listener.receive_events(&runtime))?;
     }
-    let flags = MarkFlags::FAN_MARK_ADD | MarkFlags::FAN_MARK_FILESYSTEM;
-    Ok(groups[0].mark(flags, MaskFlags::FAN_ACCESS_PERM, CWD, Some(directory))?)
+    Ok(())
 }
 
 /// Receives the events of the group at `index`. The first event of each node goes to group 0.

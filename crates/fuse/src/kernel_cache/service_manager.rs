@@ -11,13 +11,14 @@ use nix::sys::fanotify::Fanotify;
 use rustix::time::{ClockId, Timespec, clock_gettime};
 use sd_notify::{NotifyState, listen_fds_with_names, notify_with_fds};
 
-use crate::kernel_cache::guard_holder::deny_events;
+use crate::kernel_cache::guard_descriptors::deny_events;
 
 /// The unmount watch is stored under the name of its groups with this suffix.
 const WATCH_SUFFIX: &str = "-unmount";
 
+/// A successor thereby becomes the main process of the service.
 pub(crate) fn report_readiness() {
-    send_notification(&[NotifyState::Ready], &[]);
+    send_notification(&[NotifyState::MainPid(std::process::id()), NotifyState::Ready], &[]);
 }
 
 pub(crate) fn store_groups(unmount_watch: &OwnedFd, groups: &[Fanotify]) {
@@ -50,9 +51,11 @@ pub unsafe fn adopt_stored_groups() -> io::Result<()> {
         }
     }
     for (names, unmount_watch) in watches {
-        let groups = stored.remove(&names[0]).unwrap_or_default();
+        let groups = stored.remove(&names[0]).into_iter().flatten();
+        // SAFETY: The mount has created each descriptor with `fanotify_init`.
+        let groups = Vec::from_iter(groups.map(|group| unsafe { Fanotify::from_owned_fd(group) }));
         thread::Builder::new().spawn(move || {
-            if let Err(error) = deny_events(&unmount_watch, groups) {
+            if let Err(error) = deny_events(&unmount_watch, &groups) {
                 return tracing::error!(%error, "cannot deny the reads of an earlier mount");
             }
             for name in &names {

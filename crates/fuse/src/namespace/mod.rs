@@ -46,11 +46,11 @@ impl Namespace {
         locks: Arc<Locks>,
     ) -> Self {
         Self {
+            listings: HandleTable::new(kernel.saved.get_counter_start()),
             client,
             kernel,
             files,
             locks,
-            listings: HandleTable::new(),
             directory_lookups: DirectoryLookups::default(),
             removed_files: RemovedFiles::default(),
             retried_paths: RetriedPaths::default(),

@@ -1,18 +1,23 @@
-//! Mounts the file system, serves it, and unmounts it.
+//! Mounts the file system or resumes a killed mount, serves it, and unmounts it.
 
+pub(crate) mod background;
+pub(crate) mod connection;
+pub(crate) mod holder;
 pub(crate) mod mount_point;
 pub(crate) mod privileges;
 
-use std::os::fd::AsRawFd;
+use std::os::fd::{AsFd, AsRawFd, FromRawFd, OwnedFd};
 use std::path::Path;
 use std::sync::Arc;
-use std::{fs, io};
+use std::{env, fs, io};
 
+use fuser::Session;
 use fuser::asynchronous::AsyncAdapter;
-use fuser::{Config, MountOption, Session, SessionACL};
-use piecelog_client::Client;
+use piecelog_client::{Client, MAX_TIMEOUT};
+use rustix::io::{FdFlags, fcntl_setfd};
 use tokio::runtime::Handle;
-use tokio::task::spawn_blocking;
+use tokio::task::{JoinHandle, spawn_blocking};
+use tokio::time::Instant;
 
 use crate::dispatch::Dispatcher;
 use crate::dispatch::waiting::WaitingDispatcher;
@@ -20,11 +25,15 @@ use crate::files::Files;
 use crate::kernel_cache::KernelState;
 use crate::kernel_cache::service_manager::report_readiness;
 use crate::options::MountOptions;
-use crate::session::mount_point::MountPoint;
+use crate::saved_state::{SavedState, StateKey};
+use crate::session::background::WaitingParent;
+use crate::session::connection::{resume_session, start_session};
+use crate::session::holder::{Predecessor, SavedSession, start_holder};
+use crate::session::mount_point::{check_mount_point, detach_mount};
 
-/// The number of threads that copy requests from the kernel.
-const SESSION_THREAD_COUNT: usize = 4;
 const READAHEAD_KIB: &str = "1024";
+
+type Adapter = AsyncAdapter<WaitingDispatcher>;
 
 /// Serves the store on `directory` until it is unmounted. Once `termination` resolves, it detaches
 /// the mount, and serves it until the last file is closed.
@@ -32,67 +41,147 @@ pub async fn serve_mount(
     client: Client,
     directory: &Path,
     options: MountOptions,
+    mut parent: Option<WaitingParent>,
     termination: impl Future<Output = ()>,
 ) -> io::Result<()> {
-    if !fs::metadata(directory)?.is_dir() {
-        return Err(io::ErrorKind::NotADirectory.into());
+    let directory = check_mount_point(directory)?;
+    parent.as_mut().map_or(Ok(()), WaitingParent::release_streams)?;
+    let layers = Layers::new(client, SavedState::create()?, &directory, options);
+    layers.waiting.accept_requests();
+    let (adapter, path) = (layers.create_adapter(), directory.clone());
+    let (session, mount) = spawn_blocking(move || start_session(adapter, &path, options)).await??;
+    let offer = layers.waiting.get_kernel_offer();
+    let connection = offer.can_resend().then(|| (session.as_fd().as_raw_fd(), offer));
+    if connection.is_some() {
+        fcntl_setfd(&session, FdFlags::empty())?;
     }
-    let mount_point = MountPoint::open(directory)?;
-    let kernel = Arc::new(KernelState::new(&mount_point.path, options));
-    let files = Arc::new(Files::new(client.clone(), kernel.clone()));
-    let dispatcher = WaitingDispatcher::new(Dispatcher::new(client, kernel.clone(), files.clone()));
-    let adapter = AsyncAdapter::with_runtime(dispatcher.clone(), Handle::current());
-    let path = directory.to_owned();
-    let mut session =
-        spawn_blocking(move || Session::new(adapter, path, &build_config(options))).await??;
-    kernel.notifier.get_or_init(|| session.notifier());
-    let unmounter = session.unmount_callable();
-    let (root, device) = mount_point.open_root()?;
-    let requests = spawn_blocking(|| session.run());
+    let (device, requests) = (mount.device, layers.run_session(session, mount.device));
     // On another file system, the guard would block every read.
-    kernel.start_read_guard(format!("/proc/self/fd/{}", root.as_raw_fd()).into()).await;
-    drop(root);
-    tracing::info!(?directory, "mounted");
-
-    let _ = kernel.device.set(device);
+    let root_path = format!("/proc/self/fd/{}", mount.root.as_raw_fd());
+    let guard = layers.kernel.start_read_guard(root_path.into()).await;
     if let Err(error) = raise_readahead(device) {
         tracing::info!(%error, "sequential reads use the default readahead of the kernel");
     }
+    mount.attach(&directory)?;
+    tracing::info!(?directory, "mounted");
+
+    let arguments = env::args_os().skip(1).collect();
+    let saved = SavedSession {
+        arguments,
+        directory: directory.into(),
+        device,
+        connection,
+        guard,
+        early_failure_count: 0,
+        is_terminated: false,
+    };
+    layers.kernel.saved.save_value(StateKey::Session, &saved);
+    if let Err(error) = start_holder(&layers.kernel.saved) {
+        return detach_mount(saved.directory.as_ref(), device).and(Err(error));
+    }
+    parent.into_iter().for_each(WaitingParent::report_readiness);
     report_readiness();
-    let stop = async {
-        termination.await;
-        spawn_blocking(move || mount_point.unmount(device, unmounter)).await??;
-        tracing::info!(
-            open_count = dispatcher.count_opens(),
-            "detached; exiting after the last close"
-        );
-        dispatcher.stop_when_idle().await;
+    layers.serve_requests(saved, requests, termination).await
+}
+
+/// Like [`serve_mount`], for the mount of `predecessor`. `client` need not be connected yet.
+pub async fn resume_mount(
+    client: Client,
+    Predecessor { state, session: saved }: Predecessor,
+    options: MountOptions,
+    termination: impl Future<Output = ()>,
+) -> io::Result<()> {
+    let (descriptor, offer) = saved.connection.ok_or(io::ErrorKind::Unsupported)?;
+    // SAFETY: `Predecessor::adopt` has taken the ownership of inherited descriptors.
+    let connection = unsafe { OwnedFd::from_raw_fd(descriptor) };
+    let layers = Layers::new(client.clone(), state, saved.directory.as_ref(), options);
+    let opens = layers.waiting.dispatcher.inherit_opens();
+    let adapter = layers.create_adapter();
+    // Each later holder inherits `connection`.
+    let duplicate = connection.try_clone()?;
+    let session = spawn_blocking(move || resume_session(adapter, duplicate, offer, options));
+    let requests = layers.run_session(session.await??, saved.device);
+    report_readiness();
+
+    // Meanwhile, the requests of killed callers get their responses.
+    let (guard, directory) = (saved.guard, saved.directory.clone());
+    let restore_state = async {
+        client
+            .router()
+            .fetch_first_map(Instant::now() + MAX_TIMEOUT)
+            .await
+            .map_err(io::Error::other)?;
+        layers.waiting.dispatcher.restore_opens(opens).await;
+        layers.kernel.resume_read_guard(guard).await?;
+        layers.waiting.accept_requests();
+        tracing::warn!(?directory, "resumed the mount of a process that was killed or has crashed");
+        layers.waiting.dispatcher.refresh_restored_sizes().await;
         Ok(())
     };
-    let result = tokio::select! {
-        result = requests => result?,
-        result = stop => result,
-        () = files.held_files.renew_holds() => Ok(()),
-    };
-    files.held_files.release_holds().await;
-    result
+    tokio::select! {
+        result = layers.serve_requests(saved, requests, termination) => result,
+        Err(error) = restore_state => Err(error),
+    }
 }
 
-fn build_config(options: MountOptions) -> Config {
-    let mut config = Config::default();
-    config.mount_options = vec![
-        MountOption::FSName("piecelog".to_owned()),
-        MountOption::Subtype("piecelog".to_owned()),
-        MountOption::DefaultPermissions,
-        MountOption::NoAtime,
-        if options.read_only { MountOption::RO } else { MountOption::RW },
-    ];
-    config.acl = if options.allow_other { SessionACL::All } else { SessionACL::Owner };
-    config.n_threads = Some(SESSION_THREAD_COUNT);
-    config
+struct Layers {
+    kernel: Arc<KernelState>,
+    files: Arc<Files>,
+    waiting: WaitingDispatcher,
 }
 
-/// The FUSE handshake can only lower the readahead of a kernel. Raising it needs root.
+impl Layers {
+    fn new(client: Client, state: SavedState, directory: &Path, options: MountOptions) -> Self {
+        let kernel = Arc::new(KernelState::new(Arc::new(state), directory, options));
+        let files = Arc::new(Files::new(client.clone(), kernel.clone()));
+        let waiting =
+            WaitingDispatcher::new(Dispatcher::new(client, kernel.clone(), files.clone()));
+        Self { kernel, files, waiting }
+    }
+
+    fn create_adapter(&self) -> Adapter {
+        AsyncAdapter::with_runtime(self.waiting.clone(), Handle::current())
+    }
+
+    fn run_session(&self, session: Session<Adapter>, device: u64) -> JoinHandle<io::Result<()>> {
+        self.kernel.notifier.get_or_init(|| session.notifier());
+        let _ = self.kernel.device.set(device);
+        spawn_blocking(|| session.run())
+    }
+
+    async fn serve_requests(
+        &self,
+        mut saved: SavedSession,
+        requests: JoinHandle<io::Result<()>>,
+        termination: impl Future<Output = ()>,
+    ) -> io::Result<()> {
+        let stop = async {
+            if !saved.is_terminated {
+                termination.await;
+                saved.is_terminated = true;
+                self.kernel.saved.save_value(StateKey::Session, &saved);
+            }
+            let detach = move || detach_mount(saved.directory.as_ref(), saved.device);
+            if let Err(error) = spawn_blocking(detach).await? {
+                tracing::error!(%error, "cannot detach the mount");
+            }
+            let open_count = self.waiting.dispatcher.count_opens();
+            tracing::info!(open_count, "detached; exiting after the last close");
+            self.waiting.stop_when_idle().await;
+            self.kernel.saved.remove_values(StateKey::Session..=StateKey::Session);
+            Ok(())
+        };
+        let result = tokio::select! {
+            result = requests => result?,
+            result = stop => result,
+            () = self.files.held_files.renew_holds() => Ok(()),
+        };
+        self.files.held_files.release_holds().await;
+        result
+    }
+}
+
+/// The FUSE handshake can only lower the readahead of a mount. Raising it needs root.
 fn raise_readahead(device: u64) -> io::Result<()> {
     let (major, minor) = (rustix::fs::major(device), rustix::fs::minor(device));
     fs::write(format!("/sys/class/bdi/{major}:{minor}/read_ahead_kb"), READAHEAD_KIB)

@@ -1,54 +1,44 @@
-//! The directory of the mount, which it finds again after a parent has been renamed.
+//! The directory of the mount.
 
-use std::io;
-use std::os::fd::{AsRawFd, OwnedFd};
 use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::{fs, io};
 
-use fuser::SessionUnmounter;
-use nix::mount::{MntFlags, umount2};
-use rustix::fs::{CWD, Mode, OFlags, open};
+use rustix::mount::{UnmountFlags, unmount};
 
-use crate::caller::cached_status::find_device;
 use crate::kernel_cache::mount_root::find_mount_directory;
 
-pub(crate) struct MountPoint {
-    /// Leads through `_parent`. It is also valid in helper threads, which lack that descriptor.
-    pub(crate) path: PathBuf,
-    original_path: PathBuf,
-    /// The file system that the directory has without the mount.
-    covered_device: u64,
-    _parent: OwnedFd,
+/// Returns the absolute path of `directory`. Fails if a mount would hide any of its entries, which a
+/// program may have meant to write to the store.
+pub(crate) fn check_mount_point(directory: &Path) -> io::Result<PathBuf> {
+    let first_entry = match fs::read_dir(directory) {
+        Err(error) if error.kind() == io::ErrorKind::NotConnected => {
+            return Err(io::Error::other(
+                "the directory has a mount whose process has exited; remove that with `umount -l`",
+            ));
+        }
+        entries => entries?.next().transpose()?,
+    };
+    if let Some(entry) = first_entry {
+        return Err(io::Error::other(format!(
+            "the directory is not empty, and the mount would hide {:?}; move its entries, or \
+             choose another directory",
+            entry.file_name()
+        )));
+    }
+    directory.canonicalize()
 }
 
-impl MountPoint {
-    pub(crate) fn open(directory: &Path) -> io::Result<Self> {
-        let original_path = directory.canonicalize()?;
-        let (parent, name) = (original_path.parent().zip(original_path.file_name()))
-            .ok_or_else(|| io::Error::other("the root directory cannot be the mount point"))?;
-        let parent = open(parent, OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?;
-        let path = Path::new(&format!("/proc/self/fd/{}", parent.as_raw_fd())).join(name);
-        let covered_device = find_device(CWD, &original_path)?;
-        Ok(Self { path, original_path, covered_device, _parent: parent })
-    }
-
-    /// Returns the root of the new mount and its device. Unlike a path, the descriptor cannot
-    /// lead to another file system after an unmount or a move.
-    pub(crate) fn open_root(&self) -> io::Result<(OwnedFd, u64)> {
-        let root = open(&self.original_path, OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?;
-        let device = find_device(&root, Path::new(""))?;
-        if device == self.covered_device {
-            return Err(io::Error::other("the mount was removed or moved during its start"));
+/// Detaches the file system `device`, which was mounted on `directory`. After `umount -l`, that has no
+/// mount or another one.
+pub(crate) fn detach_mount(directory: &Path, device: u64) -> io::Result<()> {
+    let Some(directory) = find_mount_directory(directory, device) else { return Ok(()) };
+    match unmount(&directory, UnmountFlags::DETACH) {
+        Err(rustix::io::Errno::PERM) => {
+            let status = Command::new("fusermount3").arg("-uz").arg(directory).status()?;
+            let error = || io::Error::other(format!("fusermount3 ended with {status}"));
+            status.success().then_some(()).ok_or_else(error)
         }
-        Ok((root, device))
-    }
-
-    /// Removes the mount of `device`. After `umount -l`, the directory has none, or that of a successor.
-    pub(crate) fn unmount(&self, device: u64, mut unmounter: SessionUnmounter) -> io::Result<()> {
-        if find_device(CWD, &self.original_path).is_ok_and(|other| other == device) {
-            unmounter.unmount()?;
-        } else if let Some(directory) = find_mount_directory(&self.path, device) {
-            umount2(&directory, MntFlags::MNT_DETACH)?;
-        }
-        Ok(())
+        result => Ok(result?),
     }
 }
