@@ -185,6 +185,8 @@ pub struct ListVersions {
     pub before: Option<Version>,
     /// At most [`MAX_PAGE_ITEMS`].
     pub max_count: u32,
+    /// The tag or pattern for [`VersionSummary::selected_unix_ms`].
+    pub tag: Option<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -196,6 +198,9 @@ pub struct VersionSummary {
     /// The approximate time of the commit, in milliseconds since the Unix epoch.
     pub committed_unix_ms: u64,
     pub tags: Vec<String>,
+    /// A time since which the version that [`ListVersions::tag`] selects has not changed.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub selected_unix_ms: Option<u64>,
 }
 
 /// The operation that created a version.

@@ -24,7 +24,8 @@ impl File {
         let mut summaries = Vec::new();
         while summaries.len() < max_count {
             let page_limit = MAX_PAGE_ITEMS.min(max_count - summaries.len());
-            let request = ListVersions { file: self.key, before, max_count: page_limit as u32 };
+            let request =
+                ListVersions { file: self.key, before, max_count: page_limit as u32, tag: None };
             let page = self.query_log(&request).await?;
             let is_last_page = page.len() < page_limit;
             before = page.last().map(|summary| summary.version);
@@ -41,8 +42,24 @@ impl File {
 
     /// Returns the commit time of the newest retained version up to `version`.
     pub async fn fetch_commit_unix_ms(&self, version: Version) -> Result<Option<u64>> {
-        let request = ListVersions { file: self.key, before: Some(version.next()), max_count: 1 };
-        Ok(self.query_log(&request).await?.first().map(|summary| summary.committed_unix_ms))
+        self.fetch_selection_unix_ms(&VersionSelector::Number(version), version).await
+    }
+
+    /// Like [`Self::fetch_commit_unix_ms`], for a `version` that `selector` has selected. The time
+    /// advances whenever a tag or pattern begins to select another version, even an older one.
+    pub async fn fetch_selection_unix_ms(
+        &self,
+        selector: &VersionSelector,
+        version: Version,
+    ) -> Result<Option<u64>> {
+        let tag =
+            if let VersionSelector::Tag(tag) = selector { Some(tag.to_string()) } else { None };
+        let request =
+            ListVersions { file: self.key, before: Some(version.next()), max_count: 1, tag };
+        let summaries = self.query_log(&request).await?;
+        Ok(summaries
+            .first()
+            .map(|summary| summary.committed_unix_ms.max(summary.selected_unix_ms.unwrap_or(0))))
     }
 
     /// Returns ascending, disjoint ranges that cover every byte in which two versions differ.

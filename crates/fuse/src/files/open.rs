@@ -103,8 +103,9 @@ impl Files {
             let (file, selector) =
                 (self.client.attach_file(key, 0), node.selector.clone().unwrap_or_default());
             let reported = node.reported_status.filter(|_| first_open.is_none());
-            let snapshot = pin_with_reported_size(&file, selector, reported).await?;
-            let (file, version) = (snapshot.file().clone(), PinnedVersion::new(snapshot).await?);
+            let snapshot = pin_with_reported_size(&file, selector.clone(), reported).await?;
+            let (file, version) =
+                (snapshot.file().clone(), PinnedVersion::new(snapshot, &selector).await?);
             if let Some(Access::Snapshot(first)) = first_open.as_ref().map(|file| &file.access) {
                 require_shareable_node(first.get_status().version == version.get_status().version)?;
                 first.record_reopen();

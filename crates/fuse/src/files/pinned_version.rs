@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use piecelog_client::Snapshot;
+use piecelog_client::{Snapshot, VersionSelector};
 
 use crate::error::Result;
 use crate::files::prefetch::Prefetcher;
@@ -32,8 +32,8 @@ pub(crate) enum Usage {
 }
 
 impl PinnedVersion {
-    pub(crate) async fn new(snapshot: Snapshot) -> Result<Self> {
-        let status = describe_snapshot(&snapshot).await?;
+    pub(crate) async fn new(snapshot: Snapshot, selector: &VersionSelector) -> Result<Self> {
+        let status = describe_snapshot(&snapshot, selector).await?;
         let prefetcher = Arc::new(Prefetcher::new(snapshot));
         let state =
             State { prefetcher, status, usage: Usage::Unread, is_superseded_by_lock: false };

@@ -163,9 +163,11 @@ impl Files {
         let Some(version) = saved.pinned_version else {
             return Ok(Access::Latest(self.create_writer(handle, saved.is_writable).await));
         };
+        let selector = saved.node.selector.clone().unwrap_or_default();
         let pin = || file.pin(VersionSelector::Number(version)).map_err(convert_attempt_error);
         let pinned =
-            PinnedVersion::new(repeat_attempts(MAX_TIMEOUT, Errno::EIO, pin).await?).await?;
+            PinnedVersion::new(repeat_attempts(MAX_TIMEOUT, Errno::EIO, pin).await?, &selector)
+                .await?;
         // The version may have been read, so no lock may advance it unnoticed.
         pinned.record_reopen();
         Ok(Access::Snapshot(Box::new(pinned)))

@@ -7,10 +7,17 @@ use crate::files::Files;
 use crate::kernel_cache::attributes::VersionStatus;
 use crate::kernel_cache::nodes::Node;
 
-pub(crate) async fn describe_snapshot(snapshot: &Snapshot) -> Result<VersionStatus> {
+pub(crate) async fn describe_snapshot(
+    snapshot: &Snapshot,
+    selector: &VersionSelector,
+) -> Result<VersionStatus> {
     let version = snapshot.version();
-    let commit_unix_ms =
-        snapshot.file().fetch_commit_unix_ms(version).await.map_err(convert_error)?.unwrap_or(0);
+    let commit_unix_ms = snapshot
+        .file()
+        .fetch_selection_unix_ms(selector, version)
+        .await
+        .map_err(convert_error)?
+        .unwrap_or(0);
     Ok(VersionStatus { version, size: snapshot.size(), commit_unix_ms })
 }
 
@@ -21,7 +28,7 @@ impl Files {
         if selector == VersionSelector::Latest {
             return Ok(self.client.stat_key(key).await.map_err(convert_error)?.into());
         }
-        let snapshot = self.client.attach_file(key, 0).open_unpinned(selector, false).await;
-        describe_snapshot(&snapshot.map_err(convert_error)?).await
+        let snapshot = self.client.attach_file(key, 0).open_unpinned(selector.clone(), false).await;
+        describe_snapshot(&snapshot.map_err(convert_error)?, &selector).await
     }
 }

@@ -3,7 +3,7 @@
 use std::time::{Duration, SystemTime};
 
 use fuser::{FileAttr, FileType};
-use piecelog_client::{EntryKind, FileStatus, Version};
+use piecelog_client::{EntryKind, FileStatus, Version, VersionSelector};
 use piecelog_proto::namespace::{ModificationTime, Owner};
 use rustix::process::{getgid, getuid};
 use serde::{Deserialize, Serialize};
@@ -18,6 +18,7 @@ const PREFERRED_IO_BYTES: u32 = 1 << 20;
 pub(crate) struct VersionStatus {
     pub(crate) version: Version,
     pub(crate) size: u64,
+    /// The time of the commit, or of any later change of the tag that selects the version.
     pub(crate) commit_unix_ms: u64,
 }
 
@@ -42,16 +43,17 @@ pub(crate) fn get_file_type(kind: EntryKind) -> FileType {
 pub(crate) fn build_attributes(node: &Node, status: VersionStatus) -> FileAttr {
     let (ino, kind) = (node.compute_inode_number(status.version), get_file_type(node.entry.kind));
     let modified = node.entry.modified;
-    let time = convert_from_unix_ns(if modified.version == status.version {
-        modified.unix_ns
-    } else {
-        ModificationTime::from_unix_ms(status.commit_unix_ms).unix_ns
-    });
     let changed_unix_ms = match node.entry.kind {
         EntryKind::File(_) => node.entry.changed_unix_ms.max(Some(status.commit_unix_ms)),
         EntryKind::Directory => node.entry.changed_unix_ms,
     };
     let changed = changed_unix_ms.map_or(modified, ModificationTime::from_unix_ms);
+    let time = convert_from_unix_ns(match node.selector {
+        // A rename onto the name changes the content of a selector too.
+        Some(VersionSelector::Number(_) | VersionSelector::Tag(_)) => changed.unix_ns,
+        _ if modified.version == status.version => modified.unix_ns,
+        _ => ModificationTime::from_unix_ms(status.commit_unix_ms).unix_ns,
+    });
     let owner = node.get_owner();
     FileAttr {
         ino,

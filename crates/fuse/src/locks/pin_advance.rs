@@ -41,7 +41,10 @@ impl Locks {
             result => result,
         };
         let mut latest =
-            PinnedVersion::new(snapshot.map_err(convert_error)?).await?.state.into_inner();
+            PinnedVersion::new(snapshot.map_err(convert_error)?, &VersionSelector::Latest)
+                .await?
+                .state
+                .into_inner();
         let previous = {
             let mut state = pinned.state.lock();
             if state.usage > max_usage {

@@ -30,12 +30,18 @@ struct StoredTag {
     pending_ttl: Option<Duration>,
     /// The deadline of the tag's timer.
     timer_ms: Option<u64>,
+    /// When the tag was added or moved. It is 0 for a tag from before feature level 4.
+    #[serde(default)]
+    set_unix_ms: u64,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct TagTable {
     /// Rises whenever a tag is added or a collective tag ends.
     pub revision: u64,
+    /// When a tag was last added, moved or removed, from feature level 4.
+    #[serde(default)]
+    changed_unix_ms: u64,
     by_name: OrdMap<Arc<str>, StoredTag>,
     by_version: OrdSet<(Version, Arc<str>)>,
     /// The last tags that this replica has seen added, each with the revision that it caused.
@@ -63,6 +69,21 @@ impl TagTable {
     pub(super) fn iter_names(&self, version: Version) -> impl Iterator<Item = &str> {
         let tags = self.by_version.range((version, Arc::default())..);
         tags.take_while(move |tag| tag.0 == version).map(|(_, name)| name.as_ref())
+    }
+
+    /// Records that the tags have changed at `unix_ms`, in a command that began at `old_revision`.
+    pub fn record_change_time(&mut self, old_revision: u64, unix_ms: u64) {
+        self.changed_unix_ms = unix_ms;
+        for (_, name) in self.recent_names.iter().rev().take_while(|added| added.0 > old_revision) {
+            if let Some(tag) = self.by_name.get_mut(name) {
+                tag.set_unix_ms = unix_ms;
+            }
+        }
+    }
+
+    /// Returns a time since which the tag or pattern `selector` has selected the same version.
+    pub fn get_selection_unix_ms(&self, selector: &str) -> u64 {
+        self.by_name.get(selector).map_or(self.changed_unix_ms, |tag| tag.set_unix_ms)
     }
 
     pub fn list_names(&self, version: Version) -> Vec<String> {
@@ -130,7 +151,9 @@ impl File {
         self.timers.extend(timer_ms.map(|timer_ms| (timer_ms, Timer::Tag(name.clone()))));
         self.tags.record_addition(name.clone());
         self.tags.by_version.insert((version, name.clone()));
-        self.tags.by_name.insert(name, StoredTag { version, pending_ttl: tag.ttl, timer_ms });
+        self.tags
+            .by_name
+            .insert(name, StoredTag { version, pending_ttl: tag.ttl, timer_ms, set_unix_ms: 0 });
         Ok(version)
     }
 

@@ -113,6 +113,7 @@ impl LogState {
             written_bytes: info.written_bytes,
             committed_unix_ms: info.committed_unix_ms,
             tags: file.tags.list_names(version),
+            selected_unix_ms: request.tag.as_ref().map(|tag| file.tags.get_selection_unix_ms(tag)),
         });
         Ok(summaries.collect())
     }

@@ -25,7 +25,7 @@ impl LogState {
     }
 }
 
-/// Applies `update` to `file`, and advances the tag revision if that changes the file's tags.
+/// Applies `update` to `file`, and advances the tag revision and time if that changes the file's tags.
 pub(super) fn track_tag_changes<T>(
     file: &mut File,
     context: &mut Context,
@@ -37,6 +37,7 @@ pub(super) fn track_tag_changes<T>(
     let output = update(file, context);
     if summarize_tags(file) != old_summary && context.has_feature_level(4) {
         context.revisions.tag_revision += 1;
+        file.tags.record_change_time(old_summary.0, context.clock.unix_ms);
     }
     output
 }

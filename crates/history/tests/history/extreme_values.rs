@@ -210,7 +210,8 @@ impl Generator {
         let _ = state.find_reached_version(&wait);
         let _ = state.diff_versions(&DiffVersions { file, old, new, start });
         let max_count = start as u32;
-        let _ = state.list_versions(&ListVersions { file, before: Some(old), max_count });
+        let _ =
+            state.list_versions(&ListVersions { file, before: Some(old), max_count, tag: None });
         let _ = state.list_tags(&ListTags { file, start_after });
         let _ = state.find_lock_conflict(&FindLockConflict { file, lease: LeaseId(start), lock });
         state.get_maintenance_delay();

@@ -209,7 +209,7 @@ impl Harness {
         let now_ms = self.state.get_clock_ms() + elapsed_ms;
         self.apply(Command::AdvanceClock {
             now_ms,
-            unix_ms: 0,
+            unix_ms: now_ms,
             applied_commit_count: self.state.get_commit_count(),
         })
         .unwrap();

@@ -95,7 +95,7 @@ fn tag_retains_its_version_until_its_ttl_has_elapsed() {
     let page = harness.state.list_tags(&ListTags { file: FILE, start_after: None }).unwrap();
     assert_eq!(page.tags[0].ttl, Some(Duration::from_millis(1)));
     let list_versions = |harness: &Harness| -> Vec<_> {
-        let request = ListVersions { file: FILE, before: None, max_count: 10 };
+        let request = ListVersions { file: FILE, before: None, max_count: 10, tag: None };
         let summaries = harness.state.list_versions(&request).unwrap().into_iter();
         summaries.map(|summary| (summary.version.0, summary.tags)).collect()
     };
@@ -164,4 +164,28 @@ fn fence_rejects_the_writes_and_tags_of_older_handles() {
     );
     let request = join_rank(&mut harness, 0, 1);
     assert_eq!(get_error_kind(get_response(&harness, request)), ErrorKind::Fenced);
+}
+
+#[test]
+fn selection_time_advances_whenever_a_tag_or_pattern_selects_another_version() {
+    let mut harness = Harness::default();
+    (0..2).for_each(|_| _ = harness.write_range(0, 10));
+    let get_times = |harness: &Harness| {
+        ["step-1", "step-*"].map(|tag| {
+            let request =
+                ListVersions { file: FILE, before: None, max_count: 1, tag: Some(tag.into()) };
+            harness.state.list_versions(&request).unwrap()[0].selected_unix_ms.unwrap()
+        })
+    };
+    harness.advance_clock(10);
+    harness.add_tag(FILE, create_tag("step-1"), Version(1)).unwrap();
+    let [first, _] = get_times(&harness);
+    harness.advance_clock(10);
+    let expiring = NewTag { ttl: Some(Duration::from_millis(5)), ..create_tag("step-2") };
+    harness.add_tag(FILE, expiring, Version(2)).unwrap();
+    assert_eq!(get_times(&harness), [first, first + 10]);
+    (0..2).for_each(|_| harness.advance_clock(10));
+    assert_eq!(get_times(&harness), [first, first + 30]);
+    harness.add_tag(FILE, NewTag { replace: true, ..create_tag("step-1") }, Version(2)).unwrap();
+    assert_eq!(get_times(&harness), [first + 30; 2]);
 }

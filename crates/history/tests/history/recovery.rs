@@ -25,7 +25,8 @@ fn begin_epoch(harness: &mut Harness, command: Command) {
 }
 
 fn list_versions(harness: &Harness, before: Option<Version>) -> Vec<u64> {
-    let summaries = harness.state.list_versions(&ListVersions { file: FILE, before, max_count: 9 });
+    let summaries =
+        harness.state.list_versions(&ListVersions { file: FILE, before, max_count: 9, tag: None });
     summaries.unwrap().iter().map(|summary| summary.version.0).collect()
 }
 
