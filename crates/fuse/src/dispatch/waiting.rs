@@ -116,12 +116,12 @@ async fn wait_for_kill(context: &RequestContext) {
         if has_exited(context.pid()) {
             return;
         }
-        if context.interruptible(ready(())).await.is_err() {
-            match ThreadStatus::read(context.pid()) {
-                Ok(status) if status.is_killed => return,
-                Ok(_) => {}
-                Err(_) => return sleep(UNKNOWN_SIGNAL_TIMEOUT).await,
+        match ThreadStatus::read(context.pid()) {
+            Ok(status) if status.is_killed => return,
+            Err(_) if context.interruptible(ready(())).await.is_err() => {
+                return sleep(UNKNOWN_SIGNAL_TIMEOUT).await;
             }
+            _ => {}
         }
     }
 }

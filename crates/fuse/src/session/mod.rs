@@ -133,6 +133,8 @@ struct Layers {
 impl Layers {
     fn new(client: Client, state: SavedState, directory: &Path, options: MountOptions) -> Self {
         let kernel = Arc::new(KernelState::new(Arc::new(state), directory, options));
+        // Closing the state would start the holder before this process has exited.
+        std::mem::forget(kernel.saved.clone());
         let files = Arc::new(Files::new(client.clone(), kernel.clone()));
         let waiting =
             WaitingDispatcher::new(Dispatcher::new(client, kernel.clone(), files.clone()));
