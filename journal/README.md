@@ -34,6 +34,7 @@ Each entry has a problem, the options with their numbers, and the choice.
 - [Commit throughput on one file](decisions/many-commits.md)
 - [Memory under endless overwrites](decisions/memory.md)
 - [The mount](decisions/mount.md)
+- [The mount waits, and survives its process](decisions/mount-waiting.md)
 - [One meaning for locks](decisions/lock-lifetime.md)
 - [The namespace](decisions/namespace.md)
 - [Overload and fairness](decisions/overload.md)

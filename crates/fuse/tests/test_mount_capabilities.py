@@ -3,8 +3,10 @@
 import errno
 import mmap
 import os
+from contextlib import suppress
 
 import pytest
+from cluster_fixtures import is_expired, wait_until
 from mount_calls import (
     MIB,
     WITHOUT_FANOTIFY,
@@ -16,6 +18,8 @@ from mount_calls import (
     read_with_sendfile,
 )
 from process_helpers import pause_processes
+
+import piecelog
 
 NEEDS_ROOT = pytest.mark.skipif(os.geteuid() != 0, reason="only root has a capability to drop")
 
@@ -84,3 +88,22 @@ def test_copy_without_fanotify_does_not_end_at_the_cached_size(start_mount, file
     with open(f"{mount.path}{file.path}", "r+b") as source, pause_processes(mount.process.pid):
         file.append(b"data")
         assert read_with_sendfile(source.fileno()) == b"data"
+
+
+@NEEDS_ROOT
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Linux returns the cached pages")
+def test_read_of_an_expired_version_returns_no_short_count_to_an_unknown_caller(
+    private_cluster, start_mount
+):
+    mount = start_mount(cluster=private_cluster, launcher=WITHOUT_PTRACE)
+    with piecelog.connect(private_cluster.config) as client:
+        file = client.create("/grid")
+        file.set_retention(window=1)
+        file.write(0, b"x" * 8 * MIB)
+        with (mount.path / "grid").open("rb", buffering=0) as stream:
+            stream.read(1)
+            with pause_processes(mount.process.pid):
+                file.truncate(0)
+                wait_until(lambda: is_expired(file, 1))
+            with suppress(OSError):
+                assert len(stream.read(8 * MIB - 1)) == 8 * MIB - 1

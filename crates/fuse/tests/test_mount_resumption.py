@@ -204,3 +204,12 @@ def test_successor_of_a_terminated_mount_exits_after_the_last_close(start_mount,
         stream.write(b"data")
     wait_until(lambda: not mount.list_process_ids())
     assert file.read().data == b"data"
+
+
+@pytest.mark.xfail(strict=True, raises=OSError, reason="a successor restores no locks")
+def test_locked_file_stays_writable(start_mount, file):
+    mount = start_mount()
+    with open(f"{mount.path}{file.path}", "wb", buffering=0) as stream:
+        fcntl.flock(stream, fcntl.LOCK_EX)
+        mount.kill()
+        assert stream.write(b"data") == 4

@@ -29,8 +29,8 @@ def check_seek_and_lock(file, writer, reader):
         file.truncate(0)
         file.append(data)
         assert writer.seek(0, os.SEEK_END) == len(data)
-        fcntl.lockf(reader, fcntl.LOCK_SH)
-        assert read_with_sendfile(reader.fileno()) == os.pread(reader.fileno(), 9, 0) == data
+    fcntl.lockf(reader, fcntl.LOCK_SH)
+    assert read_with_sendfile(reader.fileno()) == os.pread(reader.fileno(), 9, 0) == data
 
 
 @LAUNCHERS
