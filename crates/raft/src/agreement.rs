@@ -12,10 +12,11 @@ use serde::{Deserialize, Serialize};
 use crate::membership::Membership;
 
 /// How far the state of a replica is known to be that of its group.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Agreement {
+    /// The replica has just started, and a voter that may be reachable has yet to send its history.
+    Uncompared,
     /// No quorum has had the replica's digest since its start.
-    #[default]
     Unconfirmed,
     Confirmed,
     /// This value survives a restart. Only a confirmation ends it.

@@ -145,6 +145,7 @@ pub(crate) async fn start_replica<S: StateMachine>(
         return Err(host.wal.wait_for_failure().await);
     }
     driver.restart.start_time = Instant::now();
+    driver.update_agreement();
     driver.publish_status();
     host.drivers.write().insert(group, handle);
     Ok((Replica(driver.replica.clone()), host.environment.spawn(driver.run(events, envelopes))))
@@ -181,7 +182,7 @@ impl<S: StateMachine> Driver<S> {
         let snapshot = initial.store.snapshot.clone();
         let agreement = match initial.durable_state.is_diverged {
             true => Agreement::Diverged,
-            false => Agreement::Unconfirmed,
+            false => Agreement::Uncompared,
         };
         let replica = Arc::new(SharedReplica {
             group,

@@ -109,8 +109,9 @@ impl<S: StateMachine> Replica<S> {
     /// Fails if the state may belong to another history than that of the group. Every request that
     /// reads the state without a barrier must check this.
     pub fn require_undiverged_state(&self) -> Result<(), RpcError> {
-        let is_diverged = *self.0.agreement.lock() == Agreement::Diverged;
-        self.refuse_if(is_diverged, "has diverged from another replica")
+        let is_uncompared = *self.0.agreement.lock() == Agreement::Uncompared;
+        self.refuse_if(is_uncompared, "has yet to compare its history with the others")?;
+        self.refuse_if_diverged()
     }
 
     /// Fails until a quorum of voters has had the same state since the start of this replica. An
@@ -118,6 +119,11 @@ impl<S: StateMachine> Replica<S> {
     pub fn require_confirmed_state(&self) -> Result<(), RpcError> {
         let is_confirmed = *self.0.agreement.lock() == Agreement::Confirmed;
         self.refuse_if(!is_confirmed, "has a state that no majority has confirmed")
+    }
+
+    fn refuse_if_diverged(&self) -> Result<(), RpcError> {
+        let is_diverged = *self.0.agreement.lock() == Agreement::Diverged;
+        self.refuse_if(is_diverged, "has diverged from another replica")
     }
 
     fn refuse_if(&self, is_refused: bool, cause: &str) -> Result<(), RpcError> {
@@ -171,7 +177,8 @@ impl<S: StateMachine> Replica<S> {
         self.0.leadership.subscribe()
     }
 
-    /// The value changes after each applied entry and each installed snapshot.
+    /// The value changes after each applied entry and each installed snapshot. The receiver is also
+    /// notified when the result of [`Self::require_undiverged_state`] may have changed.
     pub fn watch_applied_index(&self) -> watch::Receiver<u64> {
         self.0.applied_index.subscribe()
     }
@@ -224,7 +231,7 @@ impl<S: StateMachine> Replica<S> {
         command: S::Command,
         completion: Completion<S::Output>,
     ) {
-        if let Err(error) = self.require_undiverged_state() {
+        if let Err(error) = self.refuse_if_diverged() {
             return completion.complete(Err(error));
         }
         if S::needs_second_voter(&command) && self.is_sole_voter() {
@@ -246,7 +253,7 @@ impl<S: StateMachine> Replica<S> {
     }
 
     fn queue_read(&self, completion: Completion<()>) {
-        if let Err(error) = self.require_undiverged_state() {
+        if let Err(error) = self.refuse_if_diverged() {
             return completion.complete(Err(error));
         }
         let result = self.0.requests.lock().push_read(completion);

@@ -63,6 +63,15 @@ pub struct DiskImage {
     files: BTreeMap<PathBuf, Vec<u8>>,
 }
 
+impl DiskImage {
+    /// Takes the files whose paths satisfy `is_selected` from `other` instead.
+    pub fn replace_files(mut self, mut other: Self, is_selected: impl Fn(&Path) -> bool) -> Self {
+        self.files.retain(|path, _| !is_selected(path));
+        self.files.extend(other.files.extract_if(.., |path, _| is_selected(path)));
+        self
+    }
+}
+
 /// A block-level copy of a disk, which keeps the change times.
 #[derive(Clone, Default)]
 pub struct DeviceImage {

@@ -8,6 +8,7 @@ mod coded;
 mod disks;
 mod former_members;
 pub(crate) mod recovery;
+mod replica_histories;
 mod small_stores;
 
 use std::rc::Rc;
@@ -82,6 +83,11 @@ pub enum Episode {
     /// Two log disks are lost, twice, and `node recover` continues from a survivor that lags. It has a
     /// cluster and a model of its own, and is never chosen at random.
     Recovery,
+    /// All nodes lose power. One returns without its snapshots, and another from a file-level copy.
+    LostSnapshots,
+    /// A voter returns with the log of a second instance of its groups. It must report that, and
+    /// catch up once its snapshots are deleted.
+    ForkedGroups,
     /// Like `overwrites-fill-disks`, with smaller stores and writes, and with all clients running.
     OverwritesUnderLoad,
     /// Like `full-cluster-growth`, with smaller stores and writes, and with all clients running.
@@ -119,6 +125,8 @@ impl Episode {
             Self::AbsentDisks => script.start_without_disks().await?,
             Self::FormerMemberReturns => script.return_former_member().await?,
             Self::Recovery => unreachable!("`run_seed` runs this episode in place of the workload"),
+            Self::LostSnapshots => script.lose_snapshots().await?,
+            Self::ForkedGroups => script.fork_groups().await?,
             Self::OverwritesUnderLoad => script.fill_disks_under_load().await?,
             Self::GrowthUnderLoad => script.add_nodes_under_load().await?,
             Self::GrowthOfSmallStores => script.add_nodes_to_small_stores().await?,
@@ -171,23 +179,25 @@ impl Script<'_> {
         );
     }
 
+    /// Blocks or restores the links between the node `name` and all clients, with the inspector.
+    fn set_clients_blocked(&self, name: &str, is_blocked: bool) {
+        let client_hosts = self.cluster.clients.clients.iter().map(|client| client.machine.host());
+        for host in client_hosts.chain([INSPECTOR_HOST]) {
+            self.cluster.simulation.network.set_link_blocked(host, name, is_blocked);
+            self.cluster.simulation.network.set_link_blocked(name, host, is_blocked);
+        }
+    }
+
     async fn separate_clients_from_leader(&self) -> Result<()> {
         let Self { cluster, inspector, .. } = self;
         let leader = inspector.find_leader_name(cluster.random().sample_bool(0.5)).await?;
-        let client_hosts = cluster.clients.clients.iter().map(|client| client.machine.host());
-        let set_blocked = |is_blocked| {
-            for host in client_hosts.clone().chain([INSPECTOR_HOST]) {
-                cluster.simulation.network.set_link_blocked(host, &leader, is_blocked);
-                cluster.simulation.network.set_link_blocked(&leader, host, is_blocked);
-            }
-        };
-        set_blocked(true);
+        self.set_clients_blocked(&leader, true);
         for _ in 0..3 {
             inspector.client.lookup("/").await.context("a leader is unreachable")?;
             inspector.check_availability().await.context("a leader is unreachable")?;
             cluster.wait_random_time().await;
         }
-        set_blocked(false);
+        self.set_clients_blocked(&leader, false);
         Ok(())
     }
 

@@ -77,6 +77,8 @@ define_tests! {
     two_recoveries_reuse_no_version_and_keep_what_the_survivor_knew: Some(Episode::Recovery), 20;
     nodes_that_start_without_a_disk_lose_no_piece: Some(Episode::AbsentDisks), 4;
     a_former_member_revives_no_group: Some(Episode::FormerMemberReturns), 4;
+    a_voter_without_snapshots_rejoins_beside_a_restored_one: Some(Episode::LostSnapshots), 8;
+    a_forked_voter_is_reported_and_repaired: Some(Episode::ForkedGroups), 8;
 }
 
 /// The known issues below must not hide another failure, or one of every seed.

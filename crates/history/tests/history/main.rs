@@ -5,6 +5,7 @@
 mod bounded_work;
 mod changed_bytes;
 mod copies;
+mod digests;
 mod expired_locks;
 mod extreme_values;
 mod feature_levels;

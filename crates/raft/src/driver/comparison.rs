@@ -54,11 +54,12 @@ impl<S: StateMachine> Driver<S> {
 
     pub(super) fn compare_probe(&mut self, sender: NodeId, probe: &Probe) {
         self.compare_history(sender, &probe.history);
+        let digest_index = probe.digest.map_or(0, |digest| digest.index);
+        self.peers.entry(sender).or_default().digest_index = Some(digest_index);
         if let Some(digest) = probe.digest {
-            self.peers.entry(sender).or_default().digest_index = digest.index;
             self.state_checks.comparisons.set_peer_digest(sender, digest);
-            self.compare_digests();
         }
+        self.compare_digests();
         // A member that has started from a later snapshot needs another check.
         if let Some(requests) = &mut self.leader_requests
             && let Some(index) = requests.state_check_index
@@ -135,9 +136,13 @@ impl<S: StateMachine> Driver<S> {
     pub(super) fn update_agreement(&mut self) {
         let (node, comparisons) = (self.host.node, &self.state_checks.comparisons);
         let is_silent = |peer| self.is_silent(peer);
-        let Some(agreement) = comparisons.decide_agreement(node, &self.membership, is_silent)
-        else {
-            return;
+        let (group, previous) = (self.replica.group, self.state_checks.agreement);
+        let agreement = match comparisons.decide_agreement(node, &self.membership, is_silent) {
+            Some(agreement) => agreement,
+            None if previous == Agreement::Uncompared && self.has_all_digests(0) => {
+                Agreement::Unconfirmed
+            }
+            None => return,
         };
         if agreement == Agreement::Confirmed {
             // A former member may never send another message.
@@ -148,7 +153,6 @@ impl<S: StateMachine> Driver<S> {
                 }
             }
         }
-        let (group, previous) = (self.replica.group, self.state_checks.agreement);
         if agreement == previous {
             return;
         } else if agreement == Agreement::Diverged {
@@ -158,7 +162,17 @@ impl<S: StateMachine> Driver<S> {
         }
         self.state_checks.agreement = agreement;
         *self.replica.agreement.lock() = agreement;
+        self.replica.applied_index.send_modify(|_| {});
         self.publish_status();
+    }
+
+    /// Returns whether each other voter is silent, or has sent a digest at `min_index` or later.
+    /// With `min_index` 0, any probe counts.
+    fn has_all_digests(&self, min_index: u64) -> bool {
+        self.membership.list_voters().into_iter().all(|voter| {
+            let digest_index = self.peers.get(&voter).and_then(|peer| peer.digest_index);
+            voter == self.host.node || self.is_silent(voter) || digest_index >= Some(min_index)
+        })
     }
 
     /// Completes at once unless this replica leads.
@@ -176,12 +190,7 @@ impl<S: StateMachine> Driver<S> {
         let Some(index) = self.state_checks.comparisons.own_digest().map(|own| own.index) else {
             return;
         };
-        let has_answered = |&voter: &NodeId| {
-            voter == self.host.node
-                || self.is_silent(voter)
-                || self.peers.get(&voter).is_none_or(|peer| peer.digest_index >= index)
-        };
-        let has_all_digests = self.membership.list_voters().iter().all(has_answered);
+        let has_all_digests = self.has_all_digests(index);
         let requests = self.leader_requests.as_mut();
         let Some(requests) = requests.filter(|requests| requests.state_check_index == Some(index))
         else {

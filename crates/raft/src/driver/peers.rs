@@ -28,8 +28,8 @@ pub(super) struct Peer {
     /// The round-trip time between the peer and its nearest voter.
     pub best_round_trip: Option<Duration>,
     pub is_caught_up: bool,
-    /// The index of the last digest that the peer has sent.
-    pub digest_index: u64,
+    /// The index of the digest in the last probe of the peer, or 0. `None` before its first probe.
+    pub digest_index: Option<u64>,
     delay_filter: DelayFilter,
 }
 

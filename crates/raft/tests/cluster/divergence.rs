@@ -95,6 +95,10 @@ fn the_loss_of_a_disk_that_ignored_its_flushes_is_reported_when_the_third_member
             cluster.wait_for_leader().await;
             cluster.append_numbers(100..100 + later_count).await;
             cluster.start_nodes(&[1]).await;
+            for _ in 0..1000 {
+                assert!(cluster.get_replica(1).require_undiverged_state().is_err());
+                sleep(Duration::from_millis(1)).await;
+            }
             check_divergence(cluster, 1, &[0, 1, 2, 3, 4, 5]).await;
             repair_replica(cluster, 1).await;
         });
