@@ -46,10 +46,12 @@ Each entry has a problem, the options with their numbers, and the choice.
 - [Scans and cold reads](decisions/read-path.md)
 - [A recovery begins a new epoch](decisions/recovery-epochs.md)
 - [Keeping the tags of a replaced file](decisions/replaced-files.md)
+- [Replicas prove their history and their state](decisions/replica-comparison.md)
 - [Restart rules for Raft replicas](decisions/restart-rules.md)
 - [Deterministic simulation](decisions/simulation.md)
 - [The latency of one write](decisions/single-write-latency.md)
 - [Small writes](decisions/small-writes.md)
+- [Preallocated snapshots](decisions/snapshot-space.md)
 - [Stalls when a node fails or returns](decisions/stalls.md)
 - [Storage epochs, comparison and reclamation](decisions/storage-epochs.md)
 - [Verified departures and absent disks](decisions/verified-departures.md)

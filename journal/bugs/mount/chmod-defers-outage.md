@@ -22,3 +22,6 @@ An independent test of the fix found that, and b3dce38 has it too. No fix was tr
 
 **Cost.** One descriptor, and one `fstat` every 2 s. If a restore under a running node reaches a segment only after the node has accepted the sentinel,
 it is detected like that of a single segment: once the watermark has passed the lost batch, after at most about 100 ms.
+
+**Later.** Both are fixed. A running node creates a deleted sentinel again, which hides no restore, because it then verifies its files and stores the exact
+batch number. It also rewrites a generation file when the ctime of the other changes.

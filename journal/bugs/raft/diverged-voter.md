@@ -1,4 +1,4 @@
-# A voter keeps the history of a revived group (detected, but open)
+# A voter keeps the history of a revived group
 
 **Found by** the independent test that found [K61](former-member-revives-group.md), as a lead.
 
@@ -25,3 +25,5 @@ a cluster that never had the lost writes, so nothing can detect that.
 `a_voter_of_a_rolled_back_group_serves_no_false_version` is expected to fail.
 
 **Cost.** `fsck` sends three more requests for each file, beside its listing of the pieces. A reader's token may ask for a group's applied index.
+
+**Later.** Format 4 [fixes what was open](../../decisions/replica-comparison.md).

@@ -1,4 +1,4 @@
-# The drain of a leader whose disk stays full does not end (open)
+# The drain of a leader whose disk stays full does not end
 
 **Found by** an independent test of the deletion of replicas. b3dce38 has it too.
 
@@ -12,3 +12,5 @@ Writes continue. A restart of the node completes the drain.
 **Test.** `a_leader_whose_disk_stays_full_is_replaced` is expected to fail, and passes if the disk has space.
 
 **Cost.** None.
+
+**Later.** Format 4 [fixes what was open](../../decisions/snapshot-space.md).

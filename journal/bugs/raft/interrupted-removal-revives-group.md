@@ -27,3 +27,5 @@ An empty file in the snapshot's place avoids that. The fix is kept, because the 
 
 **Still open.** A former member whose snapshot is corrupt answers without a membership too. Together with a restored one, that is two damaged disks in
 one group, and it cannot be told from the case in the table's last row. `a_corrupt_former_member_does_not_answer_for_its_voter` is expected to fail.
+
+**Later.** Format 4 [fixes what was open](../../decisions/replica-comparison.md).

@@ -1,4 +1,4 @@
-# Another program takes the log's reserve (open)
+# Another program takes the log's reserve
 
 **Found by** the simulator (../../decisions/log-reserve.md).
 
@@ -21,3 +21,5 @@ A complete fix must reserve space as the state grows, and refuse commands beyond
 **Test,** expected to fail: `commits_continue_while_another_program_keeps_two_disks_full`.
 
 **Cost.** None, because nothing was changed.
+
+**Later.** Format 4 [fixes what was open](../../decisions/snapshot-space.md).

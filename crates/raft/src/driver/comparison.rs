@@ -89,7 +89,7 @@ impl<S: StateMachine> Driver<S> {
         }
         let log = &self.node.store().log;
         if message.iter_entry_ids().any(|entry| log.has_other_hash(entry)) {
-            self.record_conflict(sender, "log");
+            self.record_conflict(sender, "history");
             return false;
         }
         // The entries of a deposed leader can contradict committed ones without any fork.
