@@ -8,6 +8,7 @@ writing; the [architecture](../docs/architecture.md) and the other manuals descr
 Each entry has a problem, the options with their numbers, and the choice.
 
 - [Balancing storage nodes by bytes](decisions/balance.md)
+- [Tags and restores by path run in batches](decisions/batched-path-changes.md)
 - [The blocking client and the language bindings](decisions/blocking-client.md)
 - [No call holds up a log group](decisions/bounded-log-work.md)
 - [Hedging and replica choice in the client](decisions/client-hedging.md)

@@ -84,7 +84,7 @@ impl GroupRoutes<'_> {
         self.add_handler(close_lease, |request| request.group);
         self.add_handler(add_timed_pin, |request| request.file.group);
         self.add_handler(create_history, |request| request.file.group);
-        self.add_async_handler(change_at_path, |request| request.change.file.group);
+        self.add_handler(change_at_path, |request| request.change.file.group);
         self.add_async_handler(close_tags, |request| request.0.file.group);
         self.add_async_handler(delete_histories, |request| request.group);
     }

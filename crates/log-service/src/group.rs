@@ -20,6 +20,7 @@ use super::dead_chunk_queue::DeadChunkQueue;
 use super::inline_writes::InlineAdmission;
 use super::leader::LeaderState;
 use super::long_polls::Subscriptions;
+use super::path_changes::PathChanges;
 use super::query_threads::QueryThreads;
 
 pub(super) struct LogGroup {
@@ -30,6 +31,7 @@ pub(super) struct LogGroup {
     pub subscriptions: Subscriptions,
     pub admission: Admission,
     pub stepped_commits: SteppedCommits,
+    pub path_changes: PathChanges,
     pub inline_admission: Mutex<InlineAdmission>,
     /// Notified after each inline commit, which may have filled a pack.
     pub inline_commits: Notify,
@@ -62,6 +64,7 @@ impl LogGroup {
             subscriptions: Subscriptions::default(),
             admission: Admission::default(),
             stepped_commits: SteppedCommits::default(),
+            path_changes: PathChanges::default(),
             inline_admission: Mutex::default(),
             inline_commits: Notify::new(),
             query_threads,

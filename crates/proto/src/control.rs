@@ -4,8 +4,6 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use crate::cluster::{ClusterMap, Endpoint, MapUpdate, NodeInfo, NodeState};
-use crate::log::{RecordRename, RenewLease};
-use crate::namespace::{Lookup, ResolvedInode};
 use crate::{GroupId, NodeId, define_methods};
 use serde::{Deserialize, Serialize};
 
@@ -22,21 +20,7 @@ define_methods! {
     157, Node: GetFeatureLevel => u32;
     164, Node: ExchangeAddresses => Vec<Endpoint>;
     165, Node: ReportUsage => ();
-    186, Node: ForwardedLookup => ResolvedInode;
-    187, Node: ForwardedRenewal => ();
-    188, Node: ForwardedRename => ();
 }
-
-/// Makes a host of the root group send `request` to the leader of `group`. Needs format version 3.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Forwarded<R> {
-    pub group: GroupId,
-    pub request: R,
-}
-
-pub type ForwardedLookup = Forwarded<Lookup>;
-pub type ForwardedRename = Forwarded<RecordRename>;
-pub type ForwardedRenewal = Forwarded<RenewLease>;
 
 /// Each storage node sends it to the root leader about once a second.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -25,10 +25,7 @@ use std::time::Duration;
 use parking_lot::{Mutex, RwLock};
 use piecelog_controller::storage_placement::ClusterUsage;
 use piecelog_proto::cluster::{ClusterMap, CounterSkip, NodeHealth};
-use piecelog_proto::control::Forwarded;
-use piecelog_proto::log::{RecordRename, RenewLease};
-use piecelog_proto::namespace::Lookup;
-use piecelog_proto::{MIN_FORMAT_VERSION, NodeId, Request, RpcError};
+use piecelog_proto::{MIN_FORMAT_VERSION, NodeId, RpcError};
 use piecelog_raft::{RaftHost, Replica};
 use piecelog_rpc::{Router, Secret};
 use piecelog_service::feature_level::{raise_feature_level, require_feature_level};
@@ -116,9 +113,7 @@ impl RootService {
     pub fn register(self: &Arc<Self>, router: &mut Router) {
         self.register_path_requests(router);
         self.register_administration(router);
-        router.add_async_handler(self, Self::forward_call::<Lookup>);
-        router.add_async_handler(self, Self::forward_call::<RecordRename>);
-        router.add_async_handler(self, Self::forward_call::<RenewLease>);
+        piecelog_service::register_forwarding(router, &self.context);
     }
 
     pub fn set_replica(&self, replica: Option<Replica<RootMachine>>) {
@@ -170,13 +165,6 @@ impl RootService {
 
     pub fn get_applied_map(&self) -> Result<Arc<ClusterMap>, RpcError> {
         Ok(self.get_any_replica()?.read_state().membership.map.clone())
-    }
-
-    async fn forward_call<R: Request>(
-        self: Arc<Self>,
-        Forwarded { group, request }: Forwarded<R>,
-    ) -> Result<R::Response, RpcError> {
-        self.context.call_group(group, &request).await
     }
 
     fn publish_map(&self, replica: &Replica<RootMachine>) {

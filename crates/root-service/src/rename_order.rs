@@ -10,8 +10,7 @@ use piecelog_proto::log::RecordRename;
 use piecelog_proto::namespace::NamespaceChange;
 use piecelog_proto::{GroupId, InodeId, RpcError};
 use piecelog_raft::Replica;
-use piecelog_service::CALL_TIMEOUT;
-use tokio::time::{Instant, timeout};
+use tokio::time::timeout;
 
 use super::path_requests::INTENT_TIMEOUT;
 use super::{RootMachine, RootService};
@@ -50,8 +49,7 @@ impl RootService {
 
     pub(super) async fn record_last_rename(&self, group: GroupId) -> Result<(), RpcError> {
         let revision = self.read_namespace(|namespace| namespace.renames.get_revision(group))?;
-        let (request, deadline) = (RecordRename { group, revision }, Instant::now() + CALL_TIMEOUT);
-        self.context.call_group_by_any_route(group, request, deadline).await?;
+        self.context.call_group(group, &RecordRename { group, revision }).await?;
         self.recorded_renames.send_modify(|revisions| {
             let recorded = revisions.entry(group).or_default();
             *recorded = revision.max(*recorded);

@@ -172,9 +172,9 @@ impl MapService {
     ) -> Result<NodeState, RpcError> {
         let (is_up, health) = (health.is_some(), health.unwrap_or_default());
         let info = NodeInfo { is_up, health, ..self.info.clone() };
-        self.context
-            .call_group(GroupId::ROOT, &Heartbeat { node: self.context.node_id, info })
-            .await
+        let heartbeat = Heartbeat { node: self.context.node_id, info };
+        let deadline = Instant::now() + piecelog_service::CALL_TIMEOUT;
+        self.context.call_group_directly(GroupId::ROOT, &heartbeat, deadline).await
     }
 
     async fn receive_updates(&self, end_time: Instant) -> Result<(), RpcError> {

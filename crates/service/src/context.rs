@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use piecelog_proto::cluster::Endpoint;
 use piecelog_proto::membership::GetMapUpdate;
-use piecelog_proto::{GroupId, NodeId, Request, Result, RpcError, require};
+use piecelog_proto::{NodeId, Request, Result, RpcError, require};
 use piecelog_rpc::ClusterRouter;
 use piecelog_runtime::Environment;
 use tokio::time::Instant;
@@ -27,16 +27,6 @@ pub struct NodeContext {
 }
 
 impl NodeContext {
-    /// Sends an idempotent request to the leader of `group`, with retries for a few seconds.
-    pub async fn call_group<R: Request>(
-        &self,
-        group: GroupId,
-        request: &R,
-    ) -> Result<R::Response, RpcError> {
-        let call = self.cluster_router.call_group(group, request, Instant::now() + CALL_TIMEOUT);
-        call.await.map_err(|failure| failure.error)
-    }
-
     pub fn call_node<R: Request>(
         &self,
         endpoint: &Endpoint,

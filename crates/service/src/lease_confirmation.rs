@@ -8,7 +8,7 @@ use piecelog_proto::log::{LeaseHandle, RenewLease};
 use piecelog_proto::{GroupId, RpcError};
 use tokio::time::Instant;
 
-use crate::{CALL_TIMEOUT, NodeContext};
+use crate::NodeContext;
 
 impl NodeContext {
     /// Renews `leases`. Returns true if all are valid when it returns, and false if one has ended.
@@ -19,7 +19,7 @@ impl NodeContext {
         let deadline = Instant::now() + self.cluster_router.get_map().settings.lease_timeout;
         let renewals = leases.iter().map(|&(group, lease)| {
             let renewal = RenewLease { group, lease, settled: Default::default() };
-            self.call_group_by_any_route(group, renewal, Instant::now() + CALL_TIMEOUT)
+            async move { self.call_group(group, &renewal).await }
         });
         match try_join_all(Vec::from_iter(renewals)).await {
             Ok(_) if Instant::now() < deadline => Ok(true),

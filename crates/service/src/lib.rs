@@ -9,4 +9,5 @@ mod lease_confirmation;
 pub mod lease_timeout;
 
 pub use context::{CALL_TIMEOUT, NodeContext};
+pub use forwarded_calls::{ForwardableRequest, register_forwarding};
 pub use leadership::run_while_leading;

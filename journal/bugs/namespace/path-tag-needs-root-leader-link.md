@@ -13,5 +13,4 @@ rejected: a relay has node credentials, which is what keeps a request from being
 
 **Cost.** Up to three more requests for a confirmation that takes over 200 ms.
 
-**Still open.** The intents of creations and removals need the direct link too. Forwarding them was not tried.
-`a_file_is_created_without_a_link_to_the_root_leader` is expected to fail.
+The intents of creations and removals needed the direct link too, until [all calls were forwarded](../../decisions/batched-path-changes.md#forwarding-between-leaders).

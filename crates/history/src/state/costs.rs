@@ -6,6 +6,7 @@ use std::ops::RangeInclusive;
 use crate::CommitInline;
 use piecelog_proto::compaction::BLOCK_BYTES;
 use piecelog_proto::log::{Change, Commit, LeaseHandle, ResolveRead, VersionSelector};
+use piecelog_proto::publication::VersionAction;
 use piecelog_proto::record::Record;
 use piecelog_proto::{FileId, Version};
 
@@ -40,7 +41,10 @@ impl Command {
             Self::AcquirePin(pin) => is_pattern(&pin.selector).then_some(pin.file.id),
             Self::AddTimedPin(pin) => is_pattern(&pin.selector).then_some(pin.file.id),
             Self::AddTag(request) => is_pattern(&request.selector).then_some(request.file.id),
-            Self::BoundedChange { change, .. } => Some(change.file.id),
+            Self::BoundedChange { change, .. } => {
+                let is_restore = matches!(change.action, VersionAction::Restore { .. });
+                (is_restore || is_pattern(&change.selector)).then_some(change.file.id)
+            }
             Self::AdvanceCopies { file } | Self::CloneFile { source: file, .. } => Some(*file),
             Self::DeleteFiles { files } => Some(*files.start()),
             _ => None,

@@ -41,5 +41,6 @@ mod security;
 mod separate_log_group;
 mod stale_tags;
 mod status;
+mod tag_bursts;
 mod unavailable_group;
 mod verification;

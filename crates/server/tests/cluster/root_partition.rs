@@ -4,8 +4,9 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use piecelog_client::{Client, File};
+use piecelog_proto::log::VersionSelector;
 use piecelog_proto::namespace::{Location, NamespaceChange};
-use piecelog_proto::{GroupId, Version};
+use piecelog_proto::{ErrorKind, GroupId, Version};
 use tokio::time::{sleep, timeout};
 
 use crate::fixture::{run_cluster, wait_until_resolved};
@@ -43,7 +44,6 @@ fn paths_and_leases_are_confirmed_without_a_link_to_the_root_leader() {
 }
 
 #[test]
-#[should_panic(expected = "the tags delay a write")]
 fn tags_delay_no_write_without_a_link_to_the_root_leader() {
     run_without_links_to_log_group(async |client, file| {
         let add_tag = |index| client.add_tag("/run/file", create_tag(&format!("step-{index}")));
@@ -63,10 +63,25 @@ fn tags_delay_no_write_without_a_link_to_the_root_leader() {
 }
 
 #[test]
-#[should_panic(expected = "the creation needs a link")]
 fn a_file_is_created_without_a_link_to_the_root_leader() {
     run_without_links_to_log_group(async |client, _| {
         client.create("/other", false).await.expect("the creation needs a link");
+    });
+}
+
+#[test]
+fn files_are_replaced_and_deleted_without_a_link_to_the_root_leader() {
+    run_without_links_to_log_group(async |client, file| {
+        file.add_tag(create_tag("step"), VersionSelector::Latest).await.unwrap();
+        let new_file = client.create("/run/new", false).await.unwrap();
+        client.rename("/run/new", "/run/file", true).await.unwrap();
+        assert_eq!(client.open("/run/file.~1~").await.unwrap().key(), file.key());
+        client.remove("/run/file").await.unwrap();
+        wait_until_resolved(async || {
+            let result = new_file.stat().await.map_err(|error| error.kind);
+            (result != Err(ErrorKind::NotFound)).then(|| format!("{result:?}"))
+        })
+        .await;
     });
 }
 
