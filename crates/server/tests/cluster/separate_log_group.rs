@@ -195,7 +195,18 @@ fn check_late_repair(repair: impl AsyncFnOnce(&Client, NodeId)) {
         call_root(&client, build_hold(1, &[&files[2]])).await.unwrap();
         client.remove("/held").await.unwrap();
 
-        repair(&client, survivor).await;
+        // The repair can take longer than the timeout of the hold.
+        let renew_hold = async {
+            loop {
+                sleep(Duration::from_secs(2)).await;
+                call_root(&client, build_hold(1, &[&files[2]])).await.unwrap();
+            }
+        };
+        tokio::select! {
+            biased;
+            () = repair(&client, survivor) => {}
+            () = renew_hold => {}
+        }
         assert!(files[1].stat().await.is_err(), "the removed file remains");
         files[0].stat().await.unwrap();
         files[2].stat().await.unwrap();
