@@ -1,4 +1,5 @@
 mod extreme_values;
+mod model;
 mod replaced_files;
 
 use piecelog_controller::example_maps::create_map;

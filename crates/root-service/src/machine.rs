@@ -1,5 +1,8 @@
 //! The state machine of the root group.
 
+#[cfg(test)]
+mod legacy_tests;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;

@@ -391,7 +391,7 @@ fn a_stale_read_returns_no_version_from_before_the_rename_of_its_directory() {
 
 #[test]
 fn a_stale_open_returns_no_file_whose_absence_a_change_has_shown() {
-    for call in ["remove", "rename", "create_directory", "create"] {
+    for call in ["remove", "rename", "create_directory", "lookup", "create"] {
         run_cluster(3, async move |cluster, client| {
             client.create("/run/grid", false).await.unwrap();
             client.create("/other", false).await.unwrap();
@@ -407,6 +407,15 @@ fn a_stale_open_returns_no_file_whose_absence_a_change_has_shown() {
                 "create_directory" => {
                     client.remove("/run").await.unwrap();
                     (reader.create_directory("/run", false).await, Ok(()))
+                }
+                // The error does not tell which ancestor is a file.
+                "lookup" => {
+                    client.remove("/run").await.unwrap();
+                    client.create("/run", false).await.unwrap();
+                    (
+                        reader.lookup("/run/other/grid").await.map(drop),
+                        Err(ErrorKind::NotADirectory),
+                    )
                 }
                 _ => {
                     client.create_directory("/run/grid", false).await.unwrap();

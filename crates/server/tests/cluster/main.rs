@@ -39,6 +39,7 @@ mod root_partition;
 mod scale;
 mod security;
 mod separate_log_group;
+mod stale_model;
 mod stale_tags;
 mod status;
 mod tag_bursts;

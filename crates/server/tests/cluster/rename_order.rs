@@ -143,6 +143,27 @@ fn a_refused_rename_does_not_restrict_stale_reads() {
     });
 }
 
+#[test]
+fn a_path_is_unknown_and_not_removed_without_the_root_group() {
+    run_with_separate_log_group(async |cluster, client, log_indexes| {
+        let mut snapshots = Vec::new();
+        for path in ["/kept", "/removed"] {
+            client.create(path, false).await.unwrap();
+            snapshots.push(client.pin(path).await.unwrap());
+        }
+        client.remove("/removed").await.unwrap();
+        let list_paths = async || {
+            let pins = piecelog_admin::list_pins(&client, None).await.unwrap();
+            Vec::from_iter(pins.into_iter().map(|pin| (pin.path.path, pin.path.is_removed)))
+        };
+        assert_eq!(list_paths().await, [(Some("/kept".into()), false), (None, true)]);
+        (0..6)
+            .filter(|index| !log_indexes.contains(index))
+            .for_each(|index| cluster.cut_power(index));
+        assert_eq!(list_paths().await, [(None, false), (None, false)]);
+    });
+}
+
 /// Creates `paths`, and stops the log member that later survives. It misses the second version of each.
 async fn create_files_before_loss(
     cluster: &mut TestCluster,
