@@ -45,6 +45,9 @@ fuser begins every session with a handshake, so the successor gives it a synthet
 | Fail with `EIO` | Right, but ignored by Open MPI. Kept for the other changes |
 | **Save the lease and the sequence first; end that lease, and ask for the stored result** | Chosen. It costs two small writes to the memory file for each call |
 
+A thread of the killed mount closes its duplicate of a caller's descriptor before it detaches, and that close waits for the successor. The successor first took
+it for a debugger, and shortened a stored append.
+
 Not solved:
 
 - Locks are lost. The successor would have to restore the holders of the lock layer.

@@ -6,11 +6,12 @@ import os
 import platform
 import random
 import signal
+import sqlite3
 import subprocess
 import sys
 import threading
 from concurrent.futures import ThreadPoolExecutor, wait
-from contextlib import ExitStack, suppress
+from contextlib import ExitStack, closing, suppress
 
 import pytest
 from cluster_fixtures import wait_until
@@ -213,3 +214,18 @@ def test_locked_file_stays_writable(start_mount, file):
         fcntl.flock(stream, fcntl.LOCK_EX)
         mount.kill()
         assert stream.write(b"data") == 4
+
+
+def test_idle_sqlite_connections_continue(start_mount, file):
+    mount = start_mount()
+    path = mount.path / file.path[1:]
+    with (
+        closing(sqlite3.connect(path, isolation_level=None)) as writer,
+        closing(sqlite3.connect(f"file:{path}?mode=ro", uri=True)) as reader,
+    ):
+        writer.execute("create table t(x)")
+        for row_count in range(1, 4):
+            writer.execute("insert into t values(1)")
+            assert reader.execute("select count(*) from t").fetchall() == [(row_count,)]
+            mount.kill()
+            path.stat()

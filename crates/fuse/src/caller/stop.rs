@@ -4,18 +4,21 @@
 //! interrupted by a signal, so the rest of it must not be interruptible. A thread has only one tracer,
 //! so the mount cannot stop a caller that has a debugger.
 
-use std::io;
+use std::time::{Duration, Instant};
+use std::{io, thread};
 
 use nix::sys::ptrace;
 use nix::sys::wait::{WaitPidFlag, WaitStatus, waitpid};
 use nix::unistd::Pid;
 
-use crate::caller::thread_status::ThreadStatus;
+use crate::caller::thread_status::{ThreadStatus, is_exiting};
 
 /// The result with which the kernel restarts a call, whichever signals are pending.
 pub(crate) const ERESTARTNOINTR: i64 = -513;
 /// A tracer that has just detached causes the same error as a missing permission.
 const MAX_ATTACH_COUNT: u32 = 32;
+const DETACH_TIMEOUT: Duration = Duration::from_secs(10);
+const DETACH_POLL_INTERVAL: Duration = Duration::from_millis(1);
 
 /// Only the thread that created it can use it. The caller continues at the latest when that exits.
 pub(crate) struct CallerStop {
@@ -23,17 +26,26 @@ pub(crate) struct CallerStop {
 }
 
 pub(crate) fn has_debugger(thread_id: u32) -> bool {
-    ThreadStatus::read(thread_id).is_ok_and(|status| status.tracer_id.is_some())
+    find_tracer(thread_id).is_some_and(|tracer_id| !is_exiting(tracer_id))
+}
+
+fn find_tracer(thread_id: u32) -> Option<u32> {
+    ThreadStatus::read(thread_id).ok()?.tracer_id
 }
 
 impl CallerStop {
     /// Makes `thread_id` stop before it returns to user space. Must precede the response that it awaits.
     pub(crate) fn attach(thread_id: u32) -> io::Result<Self> {
         let thread = Pid::from_raw(thread_id as i32);
-        let mut attempt_count = 1;
+        let (mut attempt_count, start_time) = (1, Instant::now());
         while let Err(error) = ptrace::seize(thread, ptrace::Options::empty()) {
             if has_debugger(thread_id) {
                 return Err(io::Error::other("the caller has a debugger"));
+            }
+            // A thread of a killed mount detaches only once this mount has answered its last close.
+            if find_tracer(thread_id).is_some() && start_time.elapsed() < DETACH_TIMEOUT {
+                thread::sleep(DETACH_POLL_INTERVAL);
+                continue;
             }
             if attempt_count == MAX_ATTACH_COUNT {
                 return Err(error.into());

@@ -168,8 +168,8 @@ impl Files {
         let pinned =
             PinnedVersion::new(repeat_attempts(MAX_TIMEOUT, Errno::EIO, pin).await?, &selector)
                 .await?;
-        // The version may have been read, so no lock may advance it unnoticed.
-        pinned.record_reopen();
+        // The version may have been read.
+        pinned.use_version();
         Ok(Access::Snapshot(Box::new(pinned)))
     }
 
@@ -203,6 +203,11 @@ impl Files {
             _hold: hold,
             _first_open: OpenFile::from_node(node),
         });
+        for open in open_file._first_open.iter().flat_map(|first| [first, &open_file]) {
+            if let Access::Snapshot(pinned) = &open.access {
+                pinned.record_reopen();
+            }
+        }
         node.first_open.get_or_insert(Arc::downgrade(&open_file) as _);
         drop(nodes);
         self.opens.insert_at(handle, open_file);
