@@ -26,7 +26,7 @@ class DelayingProxy:
 
     # See docs/formats/wire.md.
     HEADER = struct.Struct("<IIIHQQ")
-    CHANGE_UNDER_LEASES = 218
+    CHANGE_NAMESPACE = 203
 
     def __init__(self):
         self.armed, self.held, self.released, self.answered = (threading.Event() for _ in range(4))
@@ -63,7 +63,7 @@ class DelayingProxy:
             destination.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
             for method, call_id, frame in self.read_frames(source):
                 # The mount repeats an unanswered request through the other nodes.
-                if method == self.CHANGE_UNDER_LEASES and self.armed.is_set():
+                if method == self.CHANGE_NAMESPACE and self.armed.is_set():
                     self.held_call = self.held_call or (destination, call_id)
                     self.held.set()
                     self.released.wait()
