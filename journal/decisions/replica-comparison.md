@@ -44,6 +44,12 @@ Each record of the write-ahead log now holds the membership, and a removal is lo
 damage again, not a removal. Adding lost snapshots to the membership model gave a counterexample in 18 steps, because the model lacked the driver's rule that a
 replica waits for the commits that it has lost. That rule moved into `Recovery`, which the model runs.
 
+## A sole voter
+
+An independent test restored, or damaged the log of, the survivor of a recovery after its group had grown. It led alone, confirmed itself as a quorum of one, and storage
+nodes deleted acknowledged data on its word. The restart rules assume that another voter has stored the next membership, and no model had a group of one.
+A sole voter that may have lost data now waits for a later membership or an operator, and it wins no conflict.
+
 ## What stays
 
 The third member reports a lost commit only if it had logged the commit index, which takes up to 0.1 s. Before that, its disk

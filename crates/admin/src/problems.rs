@@ -2,6 +2,7 @@
 
 use piecelog_proto::GroupId;
 use piecelog_proto::cluster::{NodeState, REPLICA_COUNT};
+use piecelog_proto::consensus::ReplicaStatus;
 use piecelog_proto::disks::LogDiskFault;
 
 use crate::{NodeStatus, RaftGroupStatus, StorageGroupStatus};
@@ -18,6 +19,7 @@ pub(crate) fn list_problems(
     for node in nodes {
         add_node_problems(&mut problems, node, nodes);
         problems.extend(describe_diverged_replicas(node));
+        problems.extend(describe_waiting_sole_voter(node));
         problems.extend(describe_missing_heartbeats(node, raft_groups));
         problems.extend(describe_lagging_replicas(node, nodes, raft_groups));
     }
@@ -142,6 +144,17 @@ fn describe_diverged_replicas(node: &NodeStatus) -> Option<String> {
     let diverged = node.replicas.iter().filter(|replica| replica.is_diverged);
     let groups = Vec::from_iter(diverged.map(|replica| replica.group));
     (!groups.is_empty()).then(|| describe_divergence(&node.name, &groups))
+}
+
+fn describe_waiting_sole_voter(node: &NodeStatus) -> Option<String> {
+    let is_waiting = |replica: &ReplicaStatus| replica.is_recovering && replica.voters == [node.id];
+    node.replicas.iter().any(is_waiting).then(|| {
+        format!(
+            "{} has restarted as the only voter of a group, which may have grown since. Start the \
+             other log nodes, or repeat `piecelog node recover` if none has joined the group.",
+            node.name
+        )
+    })
 }
 
 pub(crate) fn describe_divergence(node_name: &str, groups: &[GroupId]) -> String {

@@ -44,6 +44,8 @@ pub struct ReplicaStatus {
     pub is_witnessed_by_all: bool,
     /// A restarted replica takes no part in its group until these nodes answer or are lost (I9).
     pub awaited_nodes: Vec<NodeId>,
+    /// Whether the replica has restarted, and is not yet known to be up to date.
+    pub is_recovering: bool,
     /// The peers whose history or state differs. The replica treats them as stopped.
     pub conflicting_nodes: Vec<NodeId>,
     /// Whether the replica refuses requests, because it has differed from a peer and no majority of

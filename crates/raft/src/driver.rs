@@ -348,6 +348,7 @@ impl<S: StateMachine> Driver<S> {
                 voter == self.host.node || self.restart.witness.is_witnessed_by(voter)
             }),
             awaited_nodes: self.list_awaited_nodes(),
+            is_recovering: self.restart.is_recovering(),
             conflicting_nodes: checks.comparisons.conflicting_peers().iter().copied().collect(),
             is_diverged: checks.agreement == Agreement::Diverged,
         };

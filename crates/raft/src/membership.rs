@@ -47,6 +47,10 @@ impl Membership {
         self.voters.is_empty()
     }
 
+    pub fn is_sole_voter(&self, node: NodeId) -> bool {
+        self.voters == [node] && self.outgoing_voters.iter().all(|&voter| voter == node)
+    }
+
     pub fn is_joint(&self) -> bool {
         !self.outgoing_voters.is_empty()
     }

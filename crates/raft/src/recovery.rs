@@ -17,6 +17,9 @@
 //! for a voter: each may hide that the group has moved on. A new replica does not count itself
 //! either. It casts no vote, and follows a leader only after reports from a quorum of other voters
 //! that are caught up.
+//!
+//! The only voter of a group, as after a recovery from one node, needs no other voter to store the
+//! next membership. If it may have lost data, it therefore waits until a peer reports a later one.
 
 #[cfg(test)]
 mod membership_model;
@@ -192,6 +195,10 @@ impl Recovery {
         self.membership().list_voters().into_iter().filter(|&voter| voter != self.node)
     }
 
+    pub fn is_sole_voter(&self) -> bool {
+        self.membership().is_sole_voter(self.node)
+    }
+
     /// Returns the nodes whose reports the replica needs and lacks.
     pub fn list_missing_reports(&self, context: &RecoveryContext) -> BTreeSet<NodeId> {
         let is_missing = |&voter: &NodeId| {
@@ -218,7 +225,9 @@ impl Recovery {
         let voters = self.list_other_voters().filter(|&voter| !context.is_exempt(voter));
         let positions = voters.filter_map(|voter| self.last_positions.get(&voter));
         let position = positions.copied().max().unwrap_or_default();
-        (self.has_quorum_of_reports(context.condition != ReplicaCondition::New)
+        let is_unprovable = self.is_sole_voter() && context.condition.may_lack_data();
+        (!is_unprovable
+            && self.has_quorum_of_reports(context.condition != ReplicaCondition::New)
             && (has_all_reports || self.was_nonvoter))
             .then_some(VoteLimits { term: self.highest_term, position })
     }

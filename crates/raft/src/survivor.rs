@@ -34,7 +34,9 @@ pub(crate) async fn is_chosen_survivor(
     let has_quorum = |report: &Report| {
         report.membership.members.has_quorum(|voter| !lost_nodes.contains(&voter))
     };
-    if local.last_position.index == 0 || has_quorum(&local) {
+    // A sole voter waits for an operator if it may have lost data, or has diverged.
+    let is_sole_voter = local.membership.members.is_sole_voter(host.node);
+    if local.last_position.index == 0 || (has_quorum(&local) && !is_sole_voter) {
         return Ok(false);
     }
     for &peer in hosts.iter().filter(|&peer| *peer != host.node && !lost_nodes.contains(peer)) {

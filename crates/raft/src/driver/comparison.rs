@@ -138,6 +138,7 @@ impl<S: StateMachine> Driver<S> {
         let is_silent = |peer| self.is_silent(peer);
         let (group, previous) = (self.replica.group, self.state_checks.agreement);
         let agreement = match comparisons.decide_agreement(node, &self.membership, is_silent) {
+            _ if self.membership.is_sole_voter(node) => self.decide_agreement_of_sole_voter(),
             Some(agreement) => agreement,
             None if previous == Agreement::Uncompared && self.has_all_digests(0) => {
                 Agreement::Unconfirmed
@@ -164,6 +165,25 @@ impl<S: StateMachine> Driver<S> {
         *self.replica.agreement.lock() = agreement;
         self.replica.applied_index.send_modify(|_| {});
         self.publish_status();
+    }
+
+    /// A quorum of one wins no conflict, except against the nodes that its recovery has given up.
+    fn decide_agreement_of_sole_voter(&self) -> Agreement {
+        let StateChecks { comparisons, agreement, .. } = &self.state_checks;
+        if comparisons.conflicting_peers().iter().any(|&peer| !self.host.is_lost(peer)) {
+            Agreement::Diverged
+        } else if *agreement == Agreement::Diverged || self.restart.is_recovering() {
+            *agreement
+        } else {
+            Agreement::Confirmed
+        }
+    }
+
+    /// Makes the history of this replica that of its group, at an operator's request.
+    pub(super) fn discard_conflicts(&mut self) {
+        self.state_checks.comparisons = Comparisons::default();
+        self.state_checks.agreement = Agreement::Unconfirmed;
+        *self.replica.agreement.lock() = Agreement::Unconfirmed;
     }
 
     /// Returns whether each other voter is silent, or has sent a digest at `min_index` or later.

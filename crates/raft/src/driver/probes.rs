@@ -22,6 +22,9 @@ impl<S: StateMachine> Driver<S> {
             self.host.start_time.elapsed().div_duration_f64(self.host.options.tick_interval);
         if let Some(recovery) = &self.restart.recovery {
             peers.extend(recovery.list_other_voters().chain(self.peers.keys().copied()));
+            if recovery.is_sole_voter() {
+                peers.extend(self.host.list_hosts(self.replica.group));
+            }
             peers.extend(recovery.list_missing_reports(&self.build_recovery_context(recovery)));
         } else if !(tick_count as u64).is_multiple_of(PROBE_INTERVAL_TICKS) {
             peers.retain(|&peer| {
@@ -43,6 +46,9 @@ impl<S: StateMachine> Driver<S> {
     pub(super) fn handle_probe_request(&mut self, sender: NodeId, probe: &Probe) {
         if !self.is_in_conflict(sender) {
             self.learn_committed_position(probe.history.position());
+            if let Some(recovery) = &mut self.restart.recovery {
+                recovery.record_membership(&probe.report.membership);
+            }
         }
         if self.get_leader() == Some(sender) {
             let index = probe.history.position().index;

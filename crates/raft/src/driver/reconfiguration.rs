@@ -152,6 +152,7 @@ impl<S: StateMachine> Driver<S> {
         ]);
         raft.raft_log.commit_to(last_index + 2);
         self.restart.recovery = None;
+        self.discard_conflicts();
         self.expire_leader_timeout();
         Ok(term)
     }

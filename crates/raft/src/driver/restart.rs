@@ -114,7 +114,10 @@ impl<S: StateMachine> Driver<S> {
         recovery: &Recovery,
         context: &RecoveryContext,
     ) -> Option<VoteLimits> {
-        let limits = recovery.compute_limits(context);
+        // The peers of a sole voter get the time to report a later membership.
+        let is_early = recovery.is_sole_voter()
+            && self.restart.start_time.elapsed() < self.host.options.recovery_timeout;
+        let limits = recovery.compute_limits(context).filter(|_| !is_early);
         let limits = limits.filter(|limits| !self.detect_lost_commits(recovery, limits.position));
         self.restart.vote_limits = limits;
         let term = limits?.term;

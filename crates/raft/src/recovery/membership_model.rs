@@ -14,7 +14,9 @@ use super::*;
 
 const NODES: [NodeId; 5] = [NodeId(0), NodeId(1), NodeId(2), NodeId(3), NodeId(4)];
 /// The voters after each change. Node 2 leaves first, then node 1, and then node 1 returns.
-const VOTER_SETS: [[u64; 3]; 4] = [[0, 1, 2], [0, 1, 3], [0, 3, 4], [1, 3, 4]];
+const VOTER_SETS: &[&[u64]] = &[&[0, 1, 2], &[0, 1, 3], &[0, 3, 4], &[1, 3, 4]];
+/// The voters of a group that grows again after a recovery from node 0.
+const GROWING_VOTER_SETS: &[&[u64]] = &[&[0], &[0, 1], &[0, 1, 2]];
 
 /// The rules, or the rules with one defect.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -26,6 +28,7 @@ enum Variant {
     WipedDiskAnswersForVoter,
     LostVoterNeedsNoHosts,
     DamagedReplicaAnswersWithoutMembership,
+    SoleVoterTrustsItself,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -79,15 +82,15 @@ struct MembershipModel {
 }
 
 impl MembershipModel {
-    fn new(variant: Variant) -> Self {
+    fn new(variant: Variant, voter_sets: &[&[u64]]) -> Self {
         let create = |voters: &[u64], outgoing_voters: &[u64]| Membership {
             voters: voters.iter().copied().map(NodeId).collect(),
             outgoing_voters: outgoing_voters.iter().copied().map(NodeId).collect(),
             learners: Vec::new(),
         };
-        let mut memberships = vec![Membership::default(), create(&VOTER_SETS[0], &[])];
-        for pair in VOTER_SETS.windows(2) {
-            memberships.extend([create(&pair[1], &pair[0]), create(&pair[1], &[])]);
+        let mut memberships = vec![Membership::default(), create(voter_sets[0], &[])];
+        for pair in voter_sets.windows(2) {
+            memberships.extend([create(pair[1], pair[0]), create(pair[1], &[])]);
         }
         Self { variant, memberships }
     }
@@ -210,7 +213,9 @@ impl MembershipModel {
                 recovery.record_report(peer, 0, &self.create_report(replica));
             }
         }
-        if is_new && self.variant == Variant::NewReplicaCountsItself {
+        if (is_new && self.variant == Variant::NewReplicaCountsItself)
+            || (recovery.is_sole_voter() && self.variant == Variant::SoleVoterTrustsItself)
+        {
             context.condition = ReplicaCondition::Unwitnessed;
         }
         recovery
@@ -283,7 +288,8 @@ impl Model for MembershipModel {
 
 #[test]
 fn no_outdated_membership_regains_a_quorum() {
-    let checker = MembershipModel::new(Variant::Correct).checker().threads(4).spawn_bfs().join();
+    let checker =
+        MembershipModel::new(Variant::Correct, VOTER_SETS).checker().threads(4).spawn_bfs().join();
     println!("{} states", checker.unique_state_count());
     checker.assert_properties();
 }
@@ -298,8 +304,16 @@ fn each_rule_for_former_members_is_necessary() {
         Variant::LostVoterNeedsNoHosts,
         Variant::DamagedReplicaAnswersWithoutMembership,
     ] {
-        let checker = MembershipModel::new(variant).checker();
+        let checker = MembershipModel::new(variant, VOTER_SETS).checker();
         let checker = checker.finish_when(HasDiscoveries::AnyFailures).spawn_bfs().join();
         assert!(checker.discovery("safety").is_some(), "{variant:?} does not violate safety");
     }
+}
+
+#[test]
+fn a_former_sole_voter_regains_no_quorum() {
+    let check =
+        |variant| MembershipModel::new(variant, GROWING_VOTER_SETS).checker().spawn_bfs().join();
+    check(Variant::Correct).assert_properties();
+    assert!(check(Variant::SoleVoterTrustsItself).discovery("safety").is_some());
 }

@@ -13,3 +13,4 @@ mod node;
 mod random_faults;
 mod replication;
 mod restart;
+mod sole_voter;

@@ -45,7 +45,8 @@ impl ReplicaManager {
                 continue;
             }
             // With one voter, an earlier attempt of the request has recovered the group.
-            if replica.voters == [self.context.node_id] {
+            let is_serving = !replica.is_recovering && !replica.is_diverged;
+            if is_serving && replica.voters == [self.context.node_id] {
                 result.groups.push(group);
             } else if self
                 .host
@@ -79,8 +80,8 @@ impl ReplicaManager {
     }
 }
 
-/// Begins another epoch in a replica that starts as the only voter. It needs no peer to lead, so
-/// nothing shows whether its disk was restored after the group had grown and accepted writes.
+/// Begins another epoch in a replica that starts as the only voter. Without a peer, nothing shows
+/// a block-level restore of its disk from before the group had grown and accepted writes.
 pub(super) async fn repeat_recovery(environment: &Environment, replica: &Replica<LogMachine>) {
     while replica.is_sole_voter() {
         if replica.execute(Command::BeginEpoch(generate_skip(environment))).await.is_ok() {

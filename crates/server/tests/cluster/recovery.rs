@@ -199,7 +199,9 @@ fn a_new_formation_accepts_only_the_token_of_init_and_has_another_public_id() {
 
 #[test]
 fn a_restored_survivor_reuses_no_version() {
-    for is_copied_after_recovery in [false, true] {
+    // A sole voter notices only a file-level copy, and then waits for another recovery.
+    for (is_copied_after_recovery, is_block_level) in [(false, false), (true, false), (true, true)]
+    {
         run_cluster(3, async |cluster, _| {
             if is_copied_after_recovery {
                 recover_from_first_node(cluster).await;
@@ -207,12 +209,15 @@ fn a_restored_survivor_reuses_no_version() {
             cluster.cut_power(0);
             let (image, access) =
                 (cluster.machines[0].disk().copy_files(), cluster.configs.client.clone());
+            let device_image = cluster.machines[0].disk().clone_device();
             let mut versions = Vec::new();
             for _ in 0..2 {
                 (0..3).for_each(|index| cluster.wipe_node(index));
-                cluster.machines[0].disk().restore_files(image.clone());
                 cluster.configs.client = access.clone();
-                if !is_copied_after_recovery {
+                if is_block_level {
+                    cluster.machines[0].disk().restore_device(device_image.clone());
+                } else {
+                    cluster.machines[0].disk().restore_files(image.clone());
                     recover_from_first_node(cluster).await;
                 }
                 cluster.start_nodes(0..3).await;
