@@ -25,6 +25,9 @@ define_methods! {
 pub struct OfferPieces {
     pub source: NodeId,
     pub origin: StorageGroupId,
+    /// The slot of the source's shards, which only the member of that slot can confirm in a coded
+    /// group. `None` for copies.
+    pub slot: Option<u8>,
     #[serde(with = "compact")]
     pub pieces: Vec<PieceId>,
 }

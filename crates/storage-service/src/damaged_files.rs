@@ -11,10 +11,19 @@ use super::absent_disks::has_caught_up;
 use super::node::StorageNode;
 use super::reclamation::query_piece_states;
 
+/// The store finds such files when it opens a disk, which can be long after the start.
 pub async fn release_damaged_files(node: &StorageNode, first_epoch: Epoch) {
-    if !node.store.has_lost_pieces() {
-        return;
+    let mut disk_count = 0;
+    loop {
+        let old_disk_count = std::mem::replace(&mut disk_count, node.store.count_open_disks());
+        if disk_count != old_disk_count && node.store.has_lost_pieces() {
+            release_when_caught_up(node, first_epoch).await;
+        }
+        tokio::time::sleep(node.options.comparison_interval).await;
     }
+}
+
+async fn release_when_caught_up(node: &StorageNode, first_epoch: Epoch) {
     tracing::warn!("corrupt files are kept until the node has all of its live pieces");
     while !has_caught_up(node, first_epoch) {
         node.sleep_with_jitter(node.options.comparison_interval).await;

@@ -102,7 +102,7 @@ impl Handover {
             has_more = start_after.is_some() && !(is_repetition && pieces_by_group.is_empty());
             for (id, pieces) in pieces_by_group {
                 let (group, piece_count) = (&map.storage_groups[&id], pieces.len());
-                let offer = OfferPieces { source: node.id, origin, pieces };
+                let offer = OfferPieces { source: node.id, origin, slot, pieces };
                 let pieces = self.offer_pieces(node, list_recipients(group, slot), offer).await;
                 has_kept_parts |= pieces.len() < piece_count;
                 let parts = pieces.into_iter().map(|piece| PartId { piece, slot });
@@ -152,13 +152,15 @@ fn list_recipients(group: &StorageGroup, slot: Option<u8>) -> &[NodeId] {
     slot.and_then(|slot| members.get(slot.into()..=slot.into())).unwrap_or(members)
 }
 
-/// Returns for each piece whether the node is a member and stores its part. Queues the missing ones.
+/// Returns for each piece whether the node is a recipient in its own map, and stores its part. Queues the missing ones.
 pub fn receive_offer(node: &StorageNode, request: OfferPieces) -> Vec<bool> {
-    let (OfferPieces { source, origin, pieces }, map) = (request, node.cluster_router.get_map());
+    let (OfferPieces { source, origin, slot, pieces }, map) =
+        (request, node.cluster_router.get_map());
     let check_piece = |piece: PieceId| {
         let storage_group = map.locate_piece(origin, piece);
         let group = map.storage_groups.get(&storage_group);
-        let Some(group) = group.filter(|group| group.current.members.contains(&node.id)) else {
+        let Some(group) = group.filter(|group| list_recipients(group, slot).contains(&node.id))
+        else {
             return false;
         };
         let is_stored = has_expected_part(node, group, piece);

@@ -173,6 +173,33 @@ fn a_node_starts_while_its_second_disk_hangs() {
 }
 
 #[test]
+fn a_late_disk_gives_up_its_damaged_and_dead_volumes() {
+    for is_damaged in [false, true] {
+        run_with_storage_nodes(3, async |cluster, client, file| {
+            append_pieces(file, 16).await;
+            cluster.shut_down_node(FIRST_STORAGE_INDEX).await;
+            let disk = cluster.machines[FIRST_STORAGE_INDEX].disk().clone();
+            let mut paths = list_volumes(&disk);
+            paths.retain(|path| path.starts_with("/second"));
+            assert!(!paths.is_empty());
+            for path in paths.iter().filter(|_| is_damaged) {
+                [0, 4096].into_iter().for_each(|offset| disk.flip_bit(path, offset));
+            }
+            set_hung_directory(cluster, [FIRST_STORAGE_INDEX], Some("/second"));
+            cluster.start_nodes([FIRST_STORAGE_INDEX]).await;
+            client.remove("/grid").await.unwrap();
+            sleep(Duration::from_secs(30)).await;
+            set_hung_directory(cluster, [FIRST_STORAGE_INDEX], None);
+            wait_until_resolved(async || {
+                let path = list_volumes(&disk).into_iter().find(|path| paths.contains(path))?;
+                Some(format!("{path:?} remains"))
+            })
+            .await;
+        });
+    }
+}
+
+#[test]
 fn a_node_waits_for_the_hung_disk_that_has_its_identity() {
     run_with_storage_nodes(3, async |cluster, _, _| {
         let node = cluster.get_node_id(FIRST_STORAGE_INDEX);

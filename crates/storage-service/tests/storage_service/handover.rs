@@ -34,7 +34,7 @@ async fn many_unrecoverable_pieces_delay_the_next_offer_only_briefly() {
     let states = sequences.clone().chain([1]).map(|sequence| (sequence, PieceState::Live));
     fixture.mock.lock().piece_states.extend(states);
     let pieces = sequences.map(create_piece_id).collect();
-    let offer = OfferPieces { source: NodeId(4), origin: STORAGE_GROUP, pieces };
+    let offer = OfferPieces { source: NodeId(4), origin: STORAGE_GROUP, slot: None, pieces };
     let is_processed = || fixture.mock.lock().query_counts.get(&last_sequence) >= Some(&3);
     // One failed request drops the rest of an offer, so a source repeats it.
     wait_until(async || {
@@ -69,7 +69,7 @@ async fn the_backlog_includes_offered_pieces() {
     fixture.mock.lock().piece_states.insert(1, PieceState::Live);
     let pause = fixture.pause_node(4).await;
     let pieces = vec![create_piece_id(1)];
-    let offer = OfferPieces { source: NodeId(4), origin: STORAGE_GROUP, pieces };
+    let offer = OfferPieces { source: NodeId(4), origin: STORAGE_GROUP, slot: None, pieces };
     // The piece leaves the backlog when its fetch from the paused node times out.
     wait_until(async || {
         fixture.call_node(1, offer.clone(), Bytes::new()).await.unwrap();
