@@ -67,6 +67,7 @@ Each entry has a problem, the options with their numbers, and the choice.
 - [What the fixes of format version 3 cost](measurements/cost-of-fixes.md)
 - [Fuzzing](measurements/fuzzing.md)
 - [Scaling to 12,000 clients](measurements/scale.md)
+- [Where the time goes at full size](measurements/where-the-time-goes.md)
 - [The steady state of format version 1](measurements/segment-store-figures.md)
 
 ## Bugs
