@@ -18,7 +18,7 @@ pub(crate) fn list_problems(
     let mut problems = Vec::new();
     for node in nodes {
         add_node_problems(&mut problems, node, nodes);
-        problems.extend(describe_diverged_replicas(node));
+        problems.extend(describe_diverged_replicas(node, nodes));
         problems.extend(describe_waiting_sole_voter(node));
         problems.extend(describe_missing_heartbeats(node, raft_groups));
         problems.extend(describe_lagging_replicas(node, nodes, raft_groups));
@@ -140,8 +140,16 @@ fn is_delayed_by_peer(
         && members.any(is_cause)
 }
 
-fn describe_diverged_replicas(node: &NodeStatus) -> Option<String> {
-    let diverged = node.replicas.iter().filter(|replica| replica.is_diverged);
+/// Also names both sides of a conflict in which each has a quorum of its own membership.
+fn describe_diverged_replicas(node: &NodeStatus, nodes: &[NodeStatus]) -> Option<String> {
+    let is_contradicted = |group| {
+        let mut others = nodes.iter().filter_map(|peer| peer.find_replica(group));
+        others.any(|other| !other.is_diverged && other.conflicting_nodes.contains(&node.id))
+    };
+    let diverged = node
+        .replicas
+        .iter()
+        .filter(|replica| replica.is_diverged || is_contradicted(replica.group));
     let groups = Vec::from_iter(diverged.map(|replica| replica.group));
     (!groups.is_empty()).then(|| describe_divergence(&node.name, &groups))
 }
