@@ -46,6 +46,7 @@ Each entry has a problem, the options with their numbers, and the choice.
 - [Moving Raft replicas and leaders](decisions/raft-placement.md)
 - [Scans and cold reads](decisions/read-path.md)
 - [A recovery begins a new epoch](decisions/recovery-epochs.md)
+- [A full cluster keeps space for repair](decisions/repair-reserve.md)
 - [Keeping the tags of a replaced file](decisions/replaced-files.md)
 - [Replicas prove their history and their state](decisions/replica-comparison.md)
 - [Restart rules for Raft replicas](decisions/restart-rules.md)

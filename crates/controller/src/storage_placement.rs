@@ -11,6 +11,7 @@ mod candidates;
 mod creation;
 mod domains;
 mod pressure;
+mod slot_averages;
 mod slot_deficits;
 mod space;
 mod substitution;
@@ -22,18 +23,35 @@ use piecelog_proto::cluster::{
 };
 use piecelog_proto::repair::StorageCommand;
 use piecelog_proto::{NodeId, StorageGroupId};
+use tokio::time::Instant;
 
 use self::balance::Balancer;
 use self::candidates::{Candidate, Candidates, list_active_nodes};
 use self::domains::Domains;
 use self::pressure::plan_pressure_commands;
-pub use self::slot_deficits::SlotDeficits;
+use self::slot_averages::SlotAverages;
+use self::slot_deficits::SlotDeficits;
 pub use self::space::ClusterUsage;
 use self::space::Space;
-use crate::storage_commands::apply_storage_commands;
+use crate::storage_commands::{apply_storage_commands, may_take_slot};
 
 /// The number of eligible nodes, least loaded first, that an optional move tries.
 const MAX_OPTIONAL_TARGET_COUNT: usize = 16;
+
+/// What the root leader derives from successive usage reports.
+#[derive(Default)]
+pub struct SlotSizes {
+    deficits: SlotDeficits,
+    averages: SlotAverages,
+}
+
+impl SlotSizes {
+    /// Prepares `usage` for [`plan_storage_commands`].
+    pub fn annotate_usage(&mut self, map: &ClusterMap, usage: &mut ClusterUsage, now: Instant) {
+        self.deficits.annotate_usage(map, usage, now);
+        self.averages.annotate_usage(map, usage, now);
+    }
+}
 
 /// Returns the next changes to the storage groups of `map`, at most one new epoch per group.
 /// `expired_nodes` have been down for longer than the replacement timeout.
@@ -97,12 +115,18 @@ impl Plan<'_> {
         old_member: NodeId,
         new_member: NodeId,
     ) {
-        self.space.record_move(storage_group, old_member, new_member);
+        let has_other_slot = has_other_slot(group, old_member, new_member);
+        self.space.record_move(storage_group, old_member, new_member, has_other_slot);
         let epoch = group.current.epoch;
         let command =
             StorageCommand::ReplaceMember { storage_group, epoch, old_member, new_member };
         self.commands.insert(storage_group, command);
     }
+}
+
+/// Returns whether `node` keeps the shards of another slot of `group` than that of `member`.
+fn has_other_slot(group: &StorageGroup, member: NodeId, node: NodeId) -> bool {
+    group.find_slot(member).is_some_and(|slot| !may_take_slot(group, node, slot))
 }
 
 /// Why a member is replaced, which determines the nodes that may replace it.
@@ -307,6 +331,11 @@ impl<'a, 'b> Planner<'a, 'b> {
                 .filter(|&node| candidates.may_join(&others, node))
                 .chain(candidates.list_eligible(&others, group_limit))
                 .filter(|&node| !group.current.members.contains(&node))
+                // Without space, such a node could neither complete the change nor return to its slot.
+                .filter(|&node| {
+                    !has_other_slot(group, old_member, node)
+                        || space.has_space_for_second_slot(id, node)
+                })
         };
         let keeps_balance = |&node: &NodeId| space.may_gain_slot(id, node);
         let find_best_node = || {
@@ -335,5 +364,7 @@ impl<'a, 'b> Planner<'a, 'b> {
 mod balance_tests;
 #[cfg(test)]
 mod coded_tests;
+#[cfg(test)]
+mod full_cluster_tests;
 #[cfg(test)]
 pub mod tests;

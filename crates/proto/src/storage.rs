@@ -18,6 +18,9 @@ define_methods! {
 
 /// A node counts as full while less than this share of its space is free.
 pub const MIN_FREE_SHARE: f64 = 0.05;
+/// Uploads leave this share of each disk's capacity to repair. A write needs only a quorum, so writes
+/// could otherwise take the space of each other's last copies.
+pub const REPAIR_RESERVE_SHARE: f64 = 0.03;
 
 /// Stores the frame's payload as a copy or shard. Success means that it is durable on the recipient under
 /// `epoch`. A recipient whose map has a later epoch answers `StaleMap`.

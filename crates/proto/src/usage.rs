@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use crate::StorageGroupId;
 use crate::storage::MIN_FREE_SHARE;
 
-/// The number of reports, about one a second, over which rates and averages are computed.
+/// The number of reports, about one a second, over which rates are computed.
 pub const WINDOW_REPORT_COUNT: usize = 20;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -27,21 +27,12 @@ pub struct NodeUsage {
     /// root leader derives them from all reports.
     #[serde(skip)]
     pub slot_deficits: BTreeMap<StorageGroupId, u64>,
-    /// The utilization over about [`WINDOW_REPORT_COUNT`] reports, which the root leader computes.
+    /// The size of each of the node's slots over about 20 s, which the root leader computes.
     #[serde(skip)]
-    pub average_utilization: f64,
+    pub average_slot_bytes: BTreeMap<StorageGroupId, f64>,
 }
 
 impl NodeUsage {
-    /// Replaces the node's `previous` report, and continues its average.
-    pub fn replace_report(self, previous: &mut Self) {
-        let weight =
-            if previous.capacity_bytes == 0 { 1.0 } else { 1.0 / WINDOW_REPORT_COUNT as f64 };
-        let average_utilization =
-            weight * self.compute_utilization() + (1.0 - weight) * previous.average_utilization;
-        *previous = Self { average_utilization, ..self };
-    }
-
     pub fn compute_utilization(&self) -> f64 {
         self.group_bytes.values().sum::<u64>() as f64 / self.capacity_bytes.max(1) as f64
     }

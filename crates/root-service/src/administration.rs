@@ -25,8 +25,7 @@ impl RootService {
     pub(super) fn register_administration(self: &Arc<Self>, router: &mut Router) {
         router.add_async_handler(self, Self::receive_heartbeat);
         router.add_handler(self, |service, ReportUsage { node, usage }, _, responder| {
-            let record_usage =
-                |_| usage.replace_report(service.usage.lock().entry(node).or_default());
+            let record_usage = |_| drop(service.usage.lock().insert(node, usage));
             responder.respond(service.get_leading_replica().map(record_usage));
         });
         router.add_async_handler(self, |service, request: ListFiles| async move {

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use piecelog_controller::membership::MembershipCommand;
-use piecelog_controller::storage_placement::{SlotDeficits, plan_storage_commands};
+use piecelog_controller::storage_placement::{SlotSizes, plan_storage_commands};
 use piecelog_controller::voter_placement::plan_raft_commands;
 use piecelog_namespace::NamespaceCommand;
 use piecelog_proto::cluster::{ClusterMap, Endpoint};
@@ -42,7 +42,7 @@ pub(super) struct Controller<'a> {
     /// The map version and the expired nodes of the last plan that was executed.
     planned_inputs: (u64, ExpiredNodes),
     next_plan_time: Instant,
-    slot_deficits: SlotDeficits,
+    slot_sizes: SlotSizes,
 }
 
 impl<'a> Controller<'a> {
@@ -64,7 +64,7 @@ impl<'a> Controller<'a> {
             term,
             planned_inputs,
             next_plan_time,
-            slot_deficits: SlotDeficits::default(),
+            slot_sizes: SlotSizes::default(),
         }
     }
 
@@ -171,7 +171,7 @@ impl<'a> Controller<'a> {
         }
         self.service.usage.lock().retain(|&node, _| membership.map.is_node_up(node));
         let mut usage = self.service.usage.lock().clone();
-        self.slot_deficits.annotate_usage(&membership.map, &mut usage, Instant::now());
+        self.slot_sizes.annotate_usage(&membership.map, &mut usage, Instant::now());
         let storage_commands = plan_storage_commands(&membership.map, &inputs.1.storage, &usage);
         if !storage_commands.is_empty() {
             tracing::info!(group_count = storage_commands.len(), "changing storage groups");

@@ -37,8 +37,6 @@ pub(crate) struct Inspector {
     probe_count: Cell<u64>,
     archive_file: File,
     archive_content: RefCell<Vec<u8>>,
-    /// The first failure of a check that fails the seed only once all later checks have passed.
-    pub(crate) deferred_error: RefCell<Option<anyhow::Error>>,
 }
 
 impl Inspector {
@@ -50,16 +48,8 @@ impl Inspector {
         let client = Client::connect(environment.clone(), access, options).await?;
         let probe_file = client.create("/probe", false).await?;
         let archive_file = client.create("/archive", false).await?;
-        let (probe_count, archive_content, deferred_error) = Default::default();
-        Ok(Self {
-            environment,
-            client,
-            probe_file,
-            probe_count,
-            archive_file,
-            archive_content,
-            deferred_error,
-        })
+        let (probe_count, archive_content) = Default::default();
+        Ok(Self { environment, client, probe_file, probe_count, archive_file, archive_content })
     }
 
     pub(crate) async fn check_availability(&self) -> Result<()> {

@@ -107,8 +107,7 @@ async fn run_episodes(cluster: &Cluster, episode: Option<Episode>) -> Result<()>
     read_back(&inspector.environment, &inspector.client, &clients.recorder, &clients.workload)
         .await;
     inspector.check_replication().await?;
-    inspector.check_reclamation(cluster).await?;
-    inspector.deferred_error.take().map_or(Ok(()), Err)
+    inspector.check_reclamation(cluster).await
 }
 
 /// Runs the clients until the cluster has recovered from the last episode.
@@ -119,10 +118,6 @@ async fn run_workload(
 ) -> Result<()> {
     let (random, clients) = (cluster.random(), &cluster.clients);
     let mut random_episodes = Episode::value_variants().to_vec();
-    // Known issue: some seeds of these episodes fail.
-    random_episodes.retain(|episode| {
-        !matches!(episode, Episode::GrowthUnderLoad | Episode::GrowthOfSmallStores)
-    });
     random_episodes.retain(|&episode| episode != Episode::Recovery);
     clients.start_processes();
     for _ in 0..EPISODE_COUNT {

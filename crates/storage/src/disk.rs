@@ -9,6 +9,7 @@ use std::{fmt, io};
 
 use parking_lot::Mutex;
 use piecelog_proto::disks::{DiskStatus, VolumeCounters, WriteCause};
+use piecelog_proto::storage::REPAIR_RESERVE_SHARE;
 pub(crate) use piecelog_runtime::is_out_of_resources;
 use piecelog_runtime::{DiskReadLimit, DiskSpace, Environment, File, OpenMode};
 use piecelog_segment::SegmentDirectory;
@@ -63,6 +64,8 @@ pub(crate) struct Disk {
     written_bytes: [AtomicU64; WriteCause::ALL.len()],
     /// The space left for puts: the last measurement minus the puts admitted since.
     free_bytes: AtomicI64,
+    /// The part of the free space that `free_bytes` omits, because uploads cannot take it.
+    repair_reserve_bytes: AtomicU64,
     /// The dead space of volumes at that measurement, which trimming would add.
     trimmable_bytes: AtomicU64,
     /// The space of the file system at that measurement, beyond half of the reserve.
@@ -107,6 +110,7 @@ impl Disk {
             volume_counters: Mutex::default(),
             written_bytes: Default::default(),
             free_bytes: AtomicI64::new(0),
+            repair_reserve_bytes: AtomicU64::new(0),
             trimmable_bytes: AtomicU64::new(0),
             cleaning_bytes: AtomicU64::new(0),
             file_cache: Mutex::default(),
@@ -144,10 +148,15 @@ impl Disk {
         }
     }
 
-    /// Returns the space that the file system or the capacity leaves for puts. The dead space of
+    /// Returns the space that the file system or the capacity leaves for uploads. The dead space of
     /// volumes is not included, and is trimmed as this falls.
     pub fn get_free_bytes(&self) -> u64 {
         self.free_bytes.load(Relaxed).max(0) as u64
+    }
+
+    /// Like [`Self::get_free_bytes`], including the reserve for repair.
+    pub fn get_total_free_bytes(&self) -> u64 {
+        self.count_available_bytes(PutCause::Repair).max(0) as u64
     }
 
     /// Images may take more than other puts, so that compaction can free a full disk.
@@ -166,7 +175,12 @@ impl Disk {
     }
 
     fn count_available_bytes(&self, cause: PutCause) -> i64 {
-        let reserve_bytes = if cause == PutCause::Image { self.image_reserve_bytes } else { 0 };
+        let repair_reserve_bytes = self.repair_reserve_bytes.load(Relaxed);
+        let reserve_bytes = match cause {
+            PutCause::Upload => 0,
+            PutCause::Repair | PutCause::CorruptPart => repair_reserve_bytes,
+            PutCause::Image => repair_reserve_bytes + self.image_reserve_bytes,
+        };
         self.free_bytes.load(Relaxed) + reserve_bytes as i64
     }
 
@@ -188,7 +202,10 @@ impl Disk {
         let growth_bytes = unreserved_bytes.min(capacity_bytes as i64 - used_bytes as i64);
         let reusable_bytes = self.directory.count_free_bytes() as i64
             - RESERVED_FILE_COUNT as i64 * self.options.segment_bytes as i64;
-        self.free_bytes.store(growth_bytes + reusable_bytes, Relaxed);
+        let repair_reserve_bytes =
+            ((used_bytes as i64 + growth_bytes) as f64 * REPAIR_RESERVE_SHARE) as u64;
+        self.repair_reserve_bytes.store(repair_reserve_bytes, Relaxed);
+        self.free_bytes.store(growth_bytes + reusable_bytes - repair_reserve_bytes as i64, Relaxed);
         self.cleaning_bytes
             .store(space.available_bytes.saturating_sub(reserved_bytes / 2), Relaxed);
         Ok(())

@@ -441,10 +441,10 @@ impl PieceStore {
             let containers = list_containers(&self.catalog, disk);
             let slack_bytes: u64 =
                 containers.iter().map(|(_, container)| container.count_slack_bytes()).sum();
-            if disk.health.has_failed() { 0 } else { disk.get_free_bytes() + slack_bytes }
+            if disk.health.has_failed() { 0 } else { disk.get_total_free_bytes() + slack_bytes }
         });
         let capacity_bytes = sum(&|disk| {
-            let total_bytes = count_used_bytes(&self.catalog, disk) + disk.get_free_bytes();
+            let total_bytes = count_used_bytes(&self.catalog, disk) + disk.get_total_free_bytes();
             // Metadata and a burst of puts can take a store beyond its limit.
             let total_bytes = total_bytes.min(disk.options.capacity_bytes.unwrap_or(u64::MAX));
             // Both terms include the free segment files.

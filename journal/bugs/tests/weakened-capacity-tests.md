@@ -1,4 +1,4 @@
-# The simulations of full stores were weakened after they failed (partly open)
+# The simulations of full stores were weakened after they failed
 
 **Found by** two reviews of the history.
 
@@ -82,7 +82,9 @@ a time. The original seed could not be rerun, because its random stream has chan
 The seeds 0 to 59 of `growth-under-load` ran on a prototype of the same fixes. The random episodes passed on the seeds 0 to 119.
 Every failure was a timeout of the balance. No seed lost data or returned wrong content.
 
-## Still open
+## Open at the time
+
+[A later change](../../decisions/repair-reserve.md) ended both failures.
 
 We could not prove for any failing seed that no system could pass, so the checks have no precondition. Both episodes are left out of the random choice of episodes.
 Their tests run seeds until one fails, because any change of timing changes which do.

@@ -131,10 +131,8 @@ impl<'a, 'b> Balancer<'a, 'b> {
         if self.plan.commands.contains_key(&id) || !space.is_measured(id) {
             return;
         }
-        let compute_available_bytes = |node: &NodeId| {
-            let space = space.nodes.get(node)?;
-            Some(space.get_stored_bytes(id) as u64 + space.usage.free_bytes)
-        };
+        let compute_available_bytes =
+            |node: &NodeId| Some(space.nodes.get(node)?.get_available_bytes(id) as u64);
         let may_replace = self.create_target_filter(group, source);
         let target = (group.list_holders().into_iter())
             .filter(|&node| may_replace(node, self.domains.get_index(node)))
@@ -160,19 +158,37 @@ impl<'a, 'b> Balancer<'a, 'b> {
                 is_changing = true;
                 continue;
             }
-            let (group, slot_bytes) =
+            let (group, current_bytes) =
                 (&self.map.storage_groups[&id], space.get_member_bytes(id, source));
+            let slot_bytes = match purpose {
+                Purpose::Balance => space.get_steady_bytes(id, source),
+                // A blocked member lacks pieces even if no other member stores more.
+                Purpose::Redundancy => {
+                    current_bytes.max(source_space.get_available_bytes(id) + 1.0)
+                }
+            };
             for target in self.list_targets(group, source, purpose) {
                 let target_space = space.nodes[&target];
                 let min_bytes =
                     NEGLIGIBLE_SHARE * source_space.capacity_bytes.min(target_space.capacity_bytes);
-                let max_bytes = self.compute_max_bytes(source_space, target_space, purpose);
-                if (slot_bytes < min_bytes && purpose == Purpose::Balance)
-                    || target_space.is_full()
-                    || !target_space.has_space(id, slot_bytes.min(max_bytes))
-                {
-                    continue;
-                }
+                let max_bytes = match purpose {
+                    Purpose::Balance => {
+                        let max_bytes = self.compute_max_bytes(source_space, target_space);
+                        let moved_bytes =
+                            if slot_bytes <= max_bytes { current_bytes } else { max_bytes };
+                        if slot_bytes < min_bytes
+                            || target_space.is_full()
+                            || !target_space.has_space(id, moved_bytes)
+                        {
+                            continue;
+                        }
+                        max_bytes
+                    }
+                    Purpose::Redundancy if target_space.usage.blocked_groups.is_empty() => {
+                        target_space.get_repair_bytes(id)
+                    }
+                    Purpose::Redundancy => continue,
+                };
                 if slot_bytes <= max_bytes {
                     self.move_slot(id, source, target);
                     return true;
@@ -203,17 +219,14 @@ impl<'a, 'b> Balancer<'a, 'b> {
             return Vec::new();
         }
         let source_utilization = nodes[&source].get_utilization();
-        let is_emptier = |rank: &Rank, tolerance: f64| match purpose {
-            Purpose::Balance => {
-                f64::from_bits(rank.utilization_bits) < source_utilization - tolerance
-            }
-            Purpose::Redundancy => f64::from_bits(rank.utilization_bits) < 1.0,
+        let max_utilization = match purpose {
+            Purpose::Balance => source_utilization - TOLERANCE,
+            Purpose::Redundancy => 1.0,
         };
         let may_replace = self.create_target_filter(group, source);
         (self.ranking.iter())
-            .take_while(|rank| is_emptier(rank, TOLERANCE))
+            .take_while(|rank| f64::from_bits(rank.utilization_bits) < max_utilization)
             .filter(|rank| may_replace(rank.node, rank.domain))
-            .filter(|rank| is_emptier(rank, self.plan.space.compute_tolerance(source, rank.node)))
             .map(|rank| rank.node)
             .take(MAX_TARGET_COUNT)
             .collect()
@@ -234,11 +247,7 @@ impl<'a, 'b> Balancer<'a, 'b> {
 
     /// A balancing move takes neither node far past the mean, so that no data moves twice, and it
     /// reverses at most half of the difference between them, so that the moves end.
-    fn compute_max_bytes(&self, source: NodeSpace, target: NodeSpace, purpose: Purpose) -> f64 {
-        if purpose == Purpose::Redundancy {
-            // The overhead of the target's store grows with its pieces, by an unknown amount.
-            return target.get_assignable_bytes() / 2.0;
-        }
+    fn compute_max_bytes(&self, source: NodeSpace, target: NodeSpace) -> f64 {
         let excess = source.get_utilization() - self.plan.space.mean_utilization;
         let deficit = self.plan.space.mean_utilization - target.get_utilization();
         let equalizing_bytes =

@@ -77,14 +77,13 @@ impl Model {
         for (node, usage) in &mut usage {
             let overhead_bytes = self.overhead_bytes.get(node).copied().unwrap_or(0);
             usage.free_bytes = usage.free_bytes.saturating_sub(overhead_bytes);
-            usage.average_utilization = usage.compute_utilization();
         }
         usage
     }
 
     fn apply_plans(&mut self) {
         for _ in 0..100 {
-            let usage = annotate_usage(&mut SlotDeficits::default(), &self.map, self.get_usage());
+            let usage = annotate_usage(&mut SlotSizes::default(), &self.map, self.get_usage());
             let commands = plan_storage_commands(&self.map, &BTreeSet::new(), &usage);
             if commands.is_empty() {
                 return;
@@ -173,12 +172,12 @@ impl Model {
 
 /// Returns `usage` as the root leader passes it to the planner after 10 s without a change.
 fn annotate_usage(
-    deficits: &mut SlotDeficits,
+    sizes: &mut SlotSizes,
     map: &ClusterMap,
     mut usage: ClusterUsage,
 ) -> ClusterUsage {
     for seconds in [0, 10] {
-        deficits.annotate_usage(map, &mut usage, Instant::now() + Duration::from_secs(seconds));
+        sizes.annotate_usage(map, &mut usage, Instant::now() + Duration::from_secs(seconds));
     }
     usage
 }
@@ -203,9 +202,9 @@ fn slots_of_unequal_size_are_balanced() {
 #[test]
 fn a_member_that_lacks_pieces_is_charged_for_its_whole_slot() {
     let (mut model, node) = (create_model_of_short_pieces(8), NodeId(1));
-    let (mut deficits, mut usage) = (SlotDeficits::default(), model.get_usage());
+    let (mut sizes, mut usage) = (SlotSizes::default(), model.get_usage());
     let mut compute_assigned_bytes = |map: &ClusterMap, usage| {
-        Space::new(map, &annotate_usage(&mut deficits, map, usage)).nodes[&node].assigned_bytes
+        Space::new(map, &annotate_usage(&mut sizes, map, usage)).nodes[&node].assigned_bytes
     };
     let expected = compute_assigned_bytes(&model.map, usage.clone());
     usage.get_mut(&node).unwrap().group_bytes.clear();
@@ -230,16 +229,25 @@ fn overwrites_of_other_data_do_not_widen_the_spread() {
 fn under_overwrites_only_a_lasting_difference_moves_data() {
     let mut model = Model::new(Redundancy::Replicated, 100, &[1; 6]);
     model.fill_disks(50, 10);
-    let mut reports = model.get_usage();
     model.turnover = 0.3;
-    *model.slot_bytes.entry(StorageGroupId(0)).or_default() += 0.15 * DISK_BYTES;
-    let report_count = (1..60).find(|_| {
-        for (node, usage) in model.get_usage() {
-            usage.replace_report(reports.get_mut(&node).unwrap());
-        }
-        let commands = plan_storage_commands(&model.map, &BTreeSet::new(), &reports);
+    let (mut sizes, start_time) = (SlotSizes::default(), Instant::now());
+    let mut is_move_planned = |model: &Model, seconds| {
+        let (mut usage, time) = (model.get_usage(), start_time + Duration::from_secs(seconds));
+        sizes.annotate_usage(&model.map, &mut usage, time);
+        let commands = plan_storage_commands(&model.map, &BTreeSet::new(), &usage);
         commands.iter().any(|command| !matches!(command, StorageCommand::SetPressure { .. }))
-    });
+    };
+    assert!(!(0..20).any(|seconds| is_move_planned(&model, seconds)));
+    // Each group in turn is much larger for one second.
+    let groups = Vec::from_iter(model.map.storage_groups.keys().copied());
+    for (seconds, id) in (20..60).zip(groups.into_iter().cycle()) {
+        let slot_bytes = model.slot_bytes.clone();
+        *model.slot_bytes.entry(id).or_default() += 0.2 * DISK_BYTES;
+        assert!(!is_move_planned(&model, seconds), "group {id} has caused a move");
+        model.slot_bytes = slot_bytes;
+    }
+    *model.slot_bytes.entry(StorageGroupId(0)).or_default() += 0.15 * DISK_BYTES;
+    let report_count = (1..60).find(|seconds| is_move_planned(&model, 59 + seconds));
     assert!(matches!(report_count, Some(5..=30)), "{report_count:?}");
 }
 

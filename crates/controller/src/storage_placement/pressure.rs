@@ -28,7 +28,7 @@ pub fn plan_pressure_commands(
         .filter_map(|(&id, group)| Some((compute_score(space, id, group)?, id, group)))
         .collect();
     groups.sort_by(|left, right| left.0.total_cmp(&right.0));
-    let utilizations = space.nodes.values().map(|node| node.get_utilization());
+    let utilizations = space.nodes.values().map(|node| node.get_momentary_utilization());
     let spread = utilizations.clone().fold(0.0, f64::max) - utilizations.fold(1.0, f64::min);
     let max_spread = (MIN_UNSTEERED_SPREAD + space.turnover).min(MAX_UNSTEERED_SPREAD);
     let reference_index = (groups.len() / 2).saturating_sub(REFERENCE_RANK_OFFSET);
@@ -59,7 +59,7 @@ fn compute_score(space: &Space<'_>, id: StorageGroupId, group: &StorageGroup) ->
     let (mut weighted_sum, mut total_weight) = (0.0, 0.0);
     for &member in members {
         let weight = base_weight + space.get_member_bytes(id, member);
-        weighted_sum += weight * space.nodes.get(&member)?.get_utilization();
+        weighted_sum += weight * space.nodes.get(&member)?.get_momentary_utilization();
         total_weight += weight;
     }
     Some(weighted_sum / total_weight * members.len() as f64)

@@ -15,6 +15,8 @@ use super::ClusterUsage;
 
 /// This long after a change has completed, the reports of its members include all that they copied.
 const REPORT_DELAY: Duration = Duration::from_secs(3);
+/// A member with less than its capacity divided by this free may lack pieces for lack of space.
+const MIN_FREE_DIVISOR: u64 = 100;
 
 #[derive(Default)]
 pub struct SlotDeficits(BTreeMap<StorageGroupId, GroupDeficits>);
@@ -44,7 +46,8 @@ impl SlotDeficits {
             let max_bytes = sizes.copied().max().unwrap_or(0);
             for (node, deficit_bytes) in members.iter().zip(&mut deficits.bytes_by_slot) {
                 let Some(usage) = usage.get_mut(node) else { continue };
-                let may_lack_pieces = usage.is_full() || usage.blocked_groups.contains(&id);
+                let may_lack_pieces = usage.free_bytes <= usage.capacity_bytes / MIN_FREE_DIVISOR
+                    || usage.blocked_groups.contains(&id);
                 if now >= deficits.change_time + REPORT_DELAY && !may_lack_pieces {
                     *deficit_bytes = max_bytes - usage.group_bytes.get(&id).unwrap_or(&0);
                 }

@@ -17,15 +17,14 @@ pub type ClusterUsage = BTreeMap<NodeId, NodeUsage>;
 
 /// Data moves between two nodes whose utilizations differ by more than this.
 pub const TOLERANCE: f64 = 0.08;
-/// The recently overwritten share of the capacity widens the tolerance, by at most this. Steering
-/// uploads often removes such a difference within seconds, and moved pieces would die soon.
-const MAX_TURNOVER_TOLERANCE: f64 = 0.25;
-/// The tolerance is not widened for two nodes whose average utilizations differ by more than this.
-/// Steering cannot even out the data that nobody overwrites, however often the rest is overwritten.
-const MAX_AVERAGE_DIFFERENCE: f64 = 0.09;
+/// While more than this share of the capacity has recently been overwritten, the balance follows the
+/// average sizes of the slots.
+const MAX_STEADY_TURNOVER: f64 = 0.02;
 /// A move that serves another purpose may take a node this far from the mean utilization. It is
 /// below half of [`TOLERANCE`], so that no such move is undone.
 const OPTIONAL_MOVE_DEVIATION: f64 = 0.03;
+/// The share of added space that the metadata of a small piece store can take.
+const MAX_OVERHEAD_SHARE: f64 = 0.25;
 /// A slot below this share of the capacity is irrelevant to the balance.
 pub const NEGLIGIBLE_SHARE: f64 = 0.002;
 
@@ -37,6 +36,8 @@ pub struct NodeSpace<'a> {
     usable_bytes: f64,
     /// The total size of the node's slots.
     pub assigned_bytes: f64,
+    /// Like `assigned_bytes`, without the fluctuations that overwrites cause.
+    steady_bytes: f64,
     /// What the node still stores of the groups that it has left.
     obsolete_bytes: f64,
 }
@@ -44,6 +45,11 @@ pub struct NodeSpace<'a> {
 impl NodeSpace<'_> {
     /// Exceeds 1 if the node cannot hold the pieces of its groups.
     pub fn get_utilization(&self) -> f64 {
+        self.steady_bytes / self.capacity_bytes
+    }
+
+    /// Like [`Self::get_utilization`], by the latest reports alone.
+    pub fn get_momentary_utilization(&self) -> f64 {
         self.assigned_bytes / self.capacity_bytes
     }
 
@@ -56,6 +62,18 @@ impl NodeSpace<'_> {
     pub fn has_space(&self, group: StorageGroupId, byte_count: f64) -> bool {
         byte_count + self.obsolete_bytes - self.get_stored_bytes(group)
             <= self.get_assignable_bytes()
+    }
+
+    /// Returns the bytes of `group` that fit now, including the space that uploads cannot take.
+    pub fn get_repair_bytes(&self, group: StorageGroupId) -> f64 {
+        let stored_bytes = self.get_stored_bytes(group);
+        let spare_bytes = self.usable_bytes - self.assigned_bytes - self.obsolete_bytes;
+        stored_bytes + spare_bytes * (1.0 - MAX_OVERHEAD_SHARE)
+    }
+
+    /// Returns the bytes of `group` that the node could store if no other group needed space.
+    pub fn get_available_bytes(&self, group: StorageGroupId) -> f64 {
+        self.get_stored_bytes(group) + self.usage.free_bytes as f64
     }
 
     pub fn is_full(&self) -> bool {
@@ -114,38 +132,43 @@ impl<'a> Space<'a> {
                     capacity_bytes,
                     usable_bytes,
                     assigned_bytes: 0.0,
+                    steady_bytes: 0.0,
                     obsolete_bytes,
                 },
             ))
         };
         let up_nodes = list_active_nodes(map).filter(|&node| map.is_node_up(node));
-        let mut nodes = BTreeMap::from_iter(up_nodes.filter_map(describe_node));
-        for (id, byte_count) in &slot_bytes {
-            for &member in
-                map.storage_groups.get(id).iter().flat_map(|group| &group.current.members)
-            {
-                nodes.entry(member).and_modify(|node| {
-                    node.assigned_bytes += node.compute_slot_bytes(*id, *byte_count)
-                });
-            }
-        }
-        let assigned_bytes: f64 = nodes.values().map(|node| node.assigned_bytes).sum();
-        let capacity_bytes: f64 = nodes.values().map(|node| node.capacity_bytes).sum();
-        let mean_utilization = assigned_bytes / capacity_bytes.max(1.0);
+        let nodes = BTreeMap::from_iter(up_nodes.filter_map(describe_node));
+        let capacity_bytes = nodes.values().map(|node| node.capacity_bytes).sum::<f64>().max(1.0);
         let uploaded_bytes: u64 = nodes.values().map(|node| node.usage.uploaded_bytes).sum();
         let deleted_bytes = nodes.values().map(|node| node.usage.deleted_bytes).sum();
-        let turnover = uploaded_bytes.min(deleted_bytes) as f64 / capacity_bytes.max(1.0);
-        Self { nodes, mean_utilization, turnover, slot_bytes, unmeasured_groups }
+        let turnover = uploaded_bytes.min(deleted_bytes) as f64 / capacity_bytes;
+        let mut space =
+            Self { nodes, mean_utilization: 0.0, turnover, slot_bytes, unmeasured_groups };
+        for (&id, group) in &map.storage_groups {
+            for &member in &group.current.members {
+                let assigned_bytes = space.get_member_bytes(id, member);
+                let steady_bytes = space.get_steady_bytes(id, member);
+                if let Some(node) = space.nodes.get_mut(&member) {
+                    node.assigned_bytes += assigned_bytes;
+                    node.steady_bytes += steady_bytes;
+                    space.mean_utilization += steady_bytes / capacity_bytes;
+                }
+            }
+        }
+        space
     }
 
-    /// Returns the difference between the utilizations above which `source` moves data to `target`.
-    pub fn compute_tolerance(&self, source: NodeId, target: NodeId) -> f64 {
-        let get_average = |node| self.nodes[&node].usage.average_utilization;
-        if get_average(source) - get_average(target) > MAX_AVERAGE_DIFFERENCE {
-            TOLERANCE
-        } else {
-            TOLERANCE + self.turnover.min(MAX_TURNOVER_TOLERANCE)
-        }
+    /// Returns whether overwrites make the sizes of the slots fluctuate.
+    pub fn is_fluctuating(&self) -> bool {
+        self.turnover > MAX_STEADY_TURNOVER
+    }
+
+    /// Like [`Self::get_member_bytes`], without the fluctuations that overwrites cause.
+    pub fn get_steady_bytes(&self, group: StorageGroupId, member: NodeId) -> f64 {
+        let node = self.nodes.get(&member).filter(|_| self.is_fluctuating());
+        let average_bytes = node.and_then(|node| node.usage.average_slot_bytes.get(&group));
+        average_bytes.copied().unwrap_or_else(|| self.get_member_bytes(group, member))
     }
 
     pub fn get_slot_bytes(&self, group: StorageGroupId) -> f64 {
@@ -173,6 +196,13 @@ impl<'a> Space<'a> {
         self.nodes.get(&node).is_some_and(|node| node.has_space(group, self.get_slot_bytes(group)))
     }
 
+    /// Returns whether `node` has space for a slot of `group` beside the shards of another one.
+    pub fn has_space_for_second_slot(&self, group: StorageGroupId, node: NodeId) -> bool {
+        self.nodes.get(&node).is_some_and(|node| {
+            node.has_space(group, self.get_slot_bytes(group) + node.get_stored_bytes(group))
+        })
+    }
+
     /// Returns whether `node` can take a slot of `group` without harm to the balance.
     pub fn may_gain_slot(&self, group: StorageGroupId, node: NodeId) -> bool {
         // Even a negligible slot would be blocked on such a node, and then be moved back.
@@ -186,11 +216,13 @@ impl<'a> Space<'a> {
         })
     }
 
-    /// Returns whether `node` can give up its slot of `group` without harm to the balance.
+    /// Returns whether `node` can give up its slot of `group` without harm to the balance. During
+    /// fluctuations, such moves and those for the balance would keep undoing each other.
     pub fn may_lose_slot(&self, group: StorageGroupId, node: NodeId) -> bool {
-        self.keeps_balance(group, node, |deviation, share| {
-            share - deviation <= OPTIONAL_MOVE_DEVIATION
-        })
+        !self.is_fluctuating()
+            && self.keeps_balance(group, node, |deviation, share| {
+                share - deviation <= OPTIONAL_MOVE_DEVIATION
+            })
     }
 
     /// `is_allowed` receives the node's deviation from the mean, and the slot's share of its capacity.
@@ -207,12 +239,23 @@ impl<'a> Space<'a> {
                 || is_allowed(node.get_utilization() - self.mean_utilization, share))
     }
 
-    pub fn record_move(&mut self, group: StorageGroupId, source: NodeId, target: NodeId) {
+    /// With `has_other_slot`, what `target` stores of `group` stays obsolete.
+    pub fn record_move(
+        &mut self,
+        group: StorageGroupId,
+        source: NodeId,
+        target: NodeId,
+        has_other_slot: bool,
+    ) {
         let byte_count = self.get_member_bytes(group, source);
-        for (node, sign) in [(source, -1.0), (target, 1.0)] {
-            self.nodes.entry(node).and_modify(|node| {
+        let steady_bytes = self.get_steady_bytes(group, source);
+        for (id, sign) in [(source, -1.0), (target, 1.0)] {
+            self.nodes.entry(id).and_modify(|node| {
                 node.assigned_bytes = (node.assigned_bytes + sign * byte_count).max(0.0);
-                node.obsolete_bytes -= sign * node.get_stored_bytes(group);
+                node.steady_bytes = (node.steady_bytes + sign * steady_bytes).max(0.0);
+                if id == source || !has_other_slot {
+                    node.obsolete_bytes -= sign * node.get_stored_bytes(group);
+                }
             });
         }
     }

@@ -87,7 +87,7 @@ impl Script<'_> {
         cluster.clients.start_process_with_pause(cluster.choose_client(), LIGHT_WORKLOAD_PAUSE);
         self.add_limited_nodes(added_count, CAPACITY_BYTES).await?;
         cluster.clients.kill_processes();
-        inspector.check_balance(cluster).await?;
+        inspector.check_balance(cluster, Duration::ZERO).await?;
         filler.check_content().await?;
         self.restore_capacities().await
     }

@@ -1,5 +1,7 @@
 //! Episodes in which small writes fill stores of a few MiB without a pause.
 
+use std::time::Duration;
+
 use anyhow::Result;
 
 use super::Script;
@@ -7,13 +9,9 @@ use crate::inspector::Filler;
 
 /// The capacity that a limited store has beyond the space that the fullest store uses.
 const ADDED_CAPACITY_BYTES: u64 = 2 << 20;
-
-const KNOWN_IMBALANCE: &str = "only the balance failed";
-
-fn is_known_imbalance(error: &anyhow::Error) -> bool {
-    let cause = error.root_cause().to_string();
-    cause.starts_with("the utilizations are") || cause.starts_with("a change is incomplete")
-}
+/// Clients overwrite up to a fifth of a store in each second, and each store reclaims at its own
+/// times. The balance under load is therefore that of the means over this time.
+const LOAD_WINDOW: Duration = Duration::from_secs(20);
 
 impl Script<'_> {
     /// Restarts the storage nodes with a small capacity, and returns it.
@@ -36,7 +34,7 @@ impl Script<'_> {
 
     pub(super) async fn add_nodes_under_load(&self) -> Result<()> {
         let filler = self.fill_and_add_nodes(|| {}).await?;
-        self.check_growth(filler).await
+        self.check_growth(filler, LOAD_WINDOW).await
     }
 
     /// The clients run only while the nodes are added.
@@ -45,7 +43,7 @@ impl Script<'_> {
         clients.kill_processes();
         let filler = self.fill_and_add_nodes(|| clients.start_processes()).await?;
         clients.kill_processes();
-        self.check_growth(filler).await?;
+        self.check_growth(filler, Duration::ZERO).await?;
         clients.start_processes();
         Ok(())
     }
@@ -61,18 +59,9 @@ impl Script<'_> {
         Ok(filler)
     }
 
-    async fn check_growth(&self, filler: Filler) -> Result<()> {
+    async fn check_growth(&self, filler: Filler, window: Duration) -> Result<()> {
         filler.check_content().await?;
-        match self.inspector.check_balance(self.cluster).await {
-            // The known issue must not hide a later failure.
-            Err(error) if is_known_imbalance(&error) => {
-                self.inspector
-                    .deferred_error
-                    .borrow_mut()
-                    .get_or_insert(error.context(KNOWN_IMBALANCE));
-            }
-            result => result?,
-        }
+        self.inspector.check_balance(self.cluster, window).await?;
         filler.check_content().await?;
         self.remove_capacity_limits().await
     }

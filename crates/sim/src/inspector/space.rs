@@ -1,5 +1,6 @@
 //! Fills the piece stores, and checks how the cluster uses its disks.
 
+use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -106,22 +107,34 @@ impl Inspector {
         .await
     }
 
-    /// Waits until the utilizations are within [`MAX_SPREAD`], and the filler is fully redundant.
-    pub(crate) async fn check_balance(&self, cluster: &Cluster) -> Result<()> {
+    /// Waits until the utilizations are within [`MAX_SPREAD`], and the filler is fully redundant. Each
+    /// utilization is the mean of the samples within `window`, or the latest one if that is zero.
+    pub(crate) async fn check_balance(&self, cluster: &Cluster, window: Duration) -> Result<()> {
+        let sample_count = (window.div_duration_f64(POLL_INTERVAL) as usize).max(1);
+        let samples = RefCell::new(Vec::new());
         wait_until("the stores are balanced", async || {
             let map = self.fetch_map(cluster).await?;
-            let (statuses, mut usages) = (self.fetch_storage_statuses().await?, Vec::new());
+            let statuses = self.fetch_storage_statuses().await?;
+            let (mut usages, mut sample) = (Vec::new(), Vec::new());
             for node in cluster.list_nodes().iter().filter(|node| node.config.roles.storage) {
                 let status = statuses.get(&node.config.name).context("a node has not joined")?;
-                usages.push(measure_verified_usage(node, status)?);
+                let usage = measure_verified_usage(node, status)?;
+                let [lower_bound, upper_bound] = compute_length_bounds(node, status)?;
+                sample.push([usage.compute_utilization(), lower_bound, upper_bound]);
+                usages.push(usage);
             }
-            let shares = Vec::from_iter(usages.iter().map(NodeUsage::compute_utilization));
-            let min_share = shares.iter().copied().fold(1.0, f64::min);
+            let mut samples = samples.borrow_mut();
+            samples.push(sample);
+            let first_index = samples.len().checked_sub(sample_count).context("too few samples")?;
+            let [shares, lower_bounds, upper_bounds] = compute_means(&samples[first_index..]);
             ensure!(
-                shares.iter().all(|share| share - min_share <= MAX_SPREAD),
+                is_within_spread(&shares, &shares),
                 "the utilizations are {shares:.3?}: {usages:?}"
             );
-            check_length_spread(cluster, &statuses)?;
+            ensure!(
+                is_within_spread(&lower_bounds, &upper_bounds),
+                "the utilizations are between {lower_bounds:.3?} and {upper_bounds:.3?}"
+            );
             super::check_map(&map, cluster)
         })
         .await?;
@@ -144,27 +157,29 @@ impl Inspector {
     }
 }
 
-/// Checks the spread by the lengths of the pieces and the configured capacities, which do not depend
-/// on the usage reports.
-fn check_length_spread(
-    cluster: &Cluster,
-    statuses: &BTreeMap<String, StorageStatus>,
-) -> Result<()> {
+/// Bounds the utilization by the lengths of the pieces and the configured capacity, which do not
+/// depend on the usage reports.
+fn compute_length_bounds(node: &SimulatedNode, status: &StorageStatus) -> Result<[f64; 2]> {
+    let capacity_bytes = node.get_capacity_bytes().context("a store has no capacity")? as f64;
     // The status omits the padding, which is below one chunk per piece.
-    let compute_bounds = |node: &SimulatedNode| {
-        let status = statuses.get(&node.config.name)?;
-        let capacity_bytes = node.get_capacity_bytes()? as f64;
-        let padding = [0, status.piece_count * CHUNK_BYTES as u64];
-        Some(padding.map(|bytes| (status.piece_bytes + bytes) as f64 / capacity_bytes))
-    };
-    let nodes = cluster.list_nodes();
-    let bounds = Vec::from_iter(nodes.iter().filter_map(|node| compute_bounds(node)));
-    let least_upper_bound = bounds.iter().map(|bounds| bounds[1]).fold(1.0, f64::min);
-    ensure!(
-        bounds.iter().all(|bounds| bounds[0] - least_upper_bound <= MAX_SPREAD),
-        "the utilizations are within {bounds:.3?}"
-    );
-    Ok(())
+    let padding = [0, status.piece_count * CHUNK_BYTES as u64];
+    Ok(padding.map(|bytes| (status.piece_bytes + bytes) as f64 / capacity_bytes))
+}
+
+/// Each sample has three values per node. Returns the means of each value, by node.
+fn compute_means(samples: &[Vec<[f64; 3]>]) -> [Vec<f64>; 3] {
+    std::array::from_fn(|value_index| {
+        let compute_mean = |node_index: usize| {
+            let values = samples.iter().map(|sample| sample[node_index][value_index]);
+            values.sum::<f64>() / samples.len() as f64
+        };
+        (0..samples[0].len()).map(compute_mean).collect()
+    })
+}
+
+fn is_within_spread(lower_bounds: &[f64], upper_bounds: &[f64]) -> bool {
+    let least_upper_bound = upper_bounds.iter().copied().fold(1.0, f64::min);
+    lower_bounds.iter().all(|bound| bound - least_upper_bound <= MAX_SPREAD)
 }
 
 /// Returns the usage that the node reports for placement, unless `status` or the configured capacity

@@ -327,6 +327,27 @@ fn metadata_takes_little_of_a_small_store() {
     }
 }
 
+#[test]
+fn repair_has_space_after_uploads_have_filled_the_store() {
+    let mut setup = Setup::default();
+    setup.options.capacity_bytes = Some(FULL_DISK_BYTES);
+    setup.run(1, async |mut fixture| {
+        for _ in 0..3 {
+            fill_store(&mut fixture, 32 << 10).await;
+            wait_for_cleaner().await;
+        }
+        let statistics = fixture.store.get_statistics();
+        let free_share = statistics.free_bytes as f64 / statistics.capacity_bytes as f64;
+        assert!((0.025..0.04).contains(&free_share), "{statistics:?}");
+        let first_number = fixture.expected.len() as u64;
+        for number in first_number..first_number + FULL_DISK_BYTES / 50 / (32 << 10) {
+            let piece = build_piece_with_length(number, 32 << 10);
+            fixture.store.submit_put(piece, PutCause::Repair, Result::unwrap);
+            fixture.store.flush().await;
+        }
+    });
+}
+
 /// Puts pieces of `length` bytes until one fails.
 async fn fill_store(fixture: &mut Fixture, length: usize) {
     loop {
