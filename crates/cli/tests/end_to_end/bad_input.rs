@@ -25,7 +25,7 @@ fn usage_errors_exit_with_2() {
     cli.assert_failure("reed /file", 2, "'read'");
     cli.assert_failure("write /file", 2, "--offset");
     cli.assert_failure("write /file --offset 1,5MB", 2, "such as 4096, 40KB or 1MiB");
-    cli.assert_failure("read /file --timeout 30", 2, "such as 500ms, 30s or 72h");
+    cli.assert_failure("read /file --timeout 30", 2, "such as 500ms, 30s, 5m or 72h");
     cli.assert_failure("tag add /file step --rank 0", 2, "--rank-count");
     cli.assert_failure("node run", 2, "needs a node configuration");
 }
