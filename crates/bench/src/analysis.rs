@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use crate::clock::Timestamp;
 use crate::frame::read_frame;
 use crate::operation::{Batch, Outcome};
-use crate::report::{Report, Sample, Verdict};
+use crate::report::{Report, Sample, VerificationResult};
 use crate::statistics::{IntervalPlan, Statistics};
 use crate::verifier::Verifier;
 
@@ -73,7 +73,10 @@ impl Analysis {
     }
 
     pub fn finish(self) -> Report {
-        let unverified = Verdict { unverified_bytes: self.unverified_bytes, ..Verdict::default() };
+        let unverified = VerificationResult {
+            unverified_bytes: self.unverified_bytes,
+            ..VerificationResult::default()
+        };
         let verdict = self.verifier.map_or(unverified, Verifier::finish);
         Report { verdict, ..self.statistics.finish() }
     }

@@ -30,7 +30,7 @@ use std::time::Duration;
 use clap::{Args, FromArgMatches, Subcommand};
 use piecelog_proto::duration::parse_duration;
 
-pub use report::{LatencySummary, Report, Sample, Verdict};
+pub use report::{LatencySummary, Report, Sample, VerificationResult};
 use workloads::WorkloadArguments;
 
 #[derive(Clone, Debug, Args)]

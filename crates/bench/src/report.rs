@@ -38,7 +38,7 @@ pub struct Report {
     pub unknown_outcome_count: u64,
     pub errors: Vec<String>,
     #[serde(flatten)]
-    pub verdict: Verdict,
+    pub verdict: VerificationResult,
     pub time_series: Vec<Sample>,
     /// One entry for each rate of a run with several.
     #[serde(default)]
@@ -59,7 +59,7 @@ pub struct Interval {
 
 /// The verifier's result for the whole run, start-up and read-back included.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Verdict {
+pub struct VerificationResult {
     pub mismatch_count: u64,
     pub mismatches: Vec<String>,
     pub verified_bytes: u64,

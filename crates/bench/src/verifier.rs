@@ -19,7 +19,7 @@ use rustc_hash::FxHashMap;
 use crate::clock::Timestamp;
 use crate::content::compute_digest;
 use crate::operation::Operation;
-use crate::report::{MAX_MESSAGE_COUNT, Verdict};
+use crate::report::{MAX_MESSAGE_COUNT, VerificationResult};
 use file::FileVerifier;
 use model::{Extent, Source};
 
@@ -35,7 +35,7 @@ pub struct Verifier {
 
 #[derive(Default)]
 struct Findings {
-    verdict: Verdict,
+    verdict: VerificationResult,
     comparisons: Vec<Comparison>,
 }
 
@@ -90,7 +90,7 @@ impl Verifier {
         }
     }
 
-    pub fn finish(mut self) -> Verdict {
+    pub fn finish(mut self) -> VerificationResult {
         self.verify_until(Timestamp::MAX);
         self.findings.verdict
     }

@@ -6,11 +6,11 @@
 //! and a repeated or abandoned task only wastes work.
 
 mod byte_budgets;
+mod candidate_scanner;
 mod failures;
 mod ranking;
 mod read_costs;
 mod scheduler;
-mod survey;
 mod worker;
 
 pub use scheduler::{Scheduler, SchedulerOptions};

@@ -12,14 +12,14 @@ use piecelog_proto::{ByteRange, FileId, FileKey, GroupId, NodeId};
 use tokio::time::Instant;
 
 use crate::byte_budgets::ByteBudgets;
+use crate::candidate_scanner::CandidateScanner;
 use crate::failures::Failures;
 use crate::ranking::Rating;
 use crate::read_costs::ReadCosts;
-use crate::survey::Survey;
 
 const MAX_CANDIDATE_COUNT: usize = 1024;
-/// Limits the share of the leader's time that the survey takes, however many workers ask.
-const MIN_SURVEY_INTERVAL: Duration = Duration::from_millis(40);
+/// Limits the share of the leader's time that the scanner takes, however many workers ask.
+const MIN_SCAN_INTERVAL: Duration = Duration::from_millis(40);
 
 #[derive(Clone, Debug)]
 pub struct SchedulerOptions {
@@ -53,12 +53,12 @@ struct Assignment {
 
 #[derive(Default)]
 struct SchedulerState {
-    survey: Survey,
+    scanner: CandidateScanner,
     byte_budgets: ByteBudgets,
     /// By the result of [`get_task_key`].
     failures: Failures,
-    last_survey_time: Option<Instant>,
-    /// The best images that the survey has found, in ascending order of their last known score,
+    last_scan_time: Option<Instant>,
+    /// The best images that the scanner has found, in ascending order of their last known score,
     /// divided by their penalty for failures.
     candidates: Vec<Rating>,
     /// By the result of [`get_task_key`].
@@ -69,7 +69,7 @@ pub struct Scheduler {
     options: SchedulerOptions,
     /// `Some` while this node leads.
     state: Mutex<Option<SchedulerState>>,
-    /// Likewise, with the files whose costs have risen since the last step of the survey. It has its
+    /// Likewise, with the files whose costs have risen since the last step of the scanner. It has its
     /// own lock, so that no read waits for a step.
     reads: Mutex<Option<(ReadCosts, BTreeSet<FileId>)>>,
 }
@@ -89,7 +89,7 @@ impl Scheduler {
     pub fn record_changes(&self, files: &[FileId]) {
         let files = BTreeSet::from_iter(files);
         if let Some(state) = &mut *self.state.lock() {
-            files.into_iter().for_each(|&file| state.survey.add_file(file));
+            files.into_iter().for_each(|&file| state.scanner.add_file(file));
         }
     }
 
@@ -104,19 +104,19 @@ impl Scheduler {
     }
 
     pub fn get_backlog(&self) -> CompactionBacklog {
-        self.state.lock().as_ref().map(|state| state.survey.get_backlog()).unwrap_or_default()
+        self.state.lock().as_ref().map(|state| state.scanner.get_backlog()).unwrap_or_default()
     }
 
     pub fn take_tasks(&self, log: &LogState, request: &TakeCompactionTasks) -> Vec<CompactionTask> {
         let Some(state) = &mut *self.state.lock() else { return Vec::new() };
         state.release_assignments(request);
-        if state.last_survey_time.is_none_or(|time| time.elapsed() >= MIN_SURVEY_INTERVAL) {
-            state.last_survey_time = Some(Instant::now());
+        if state.last_scan_time.is_none_or(|time| time.elapsed() >= MIN_SCAN_INTERVAL) {
+            state.last_scan_time = Some(Instant::now());
             let read_files = self.reads.lock().as_mut().map(|(_, files)| std::mem::take(files));
-            read_files.into_iter().flatten().for_each(|file| state.survey.add_file(file));
+            read_files.into_iter().flatten().for_each(|file| state.scanner.add_file(file));
             state.byte_budgets.remove_expired();
             let rate_inputs = |inputs: &_| self.rate_inputs(log, inputs, &state.byte_budgets);
-            let images = state.survey.find_due_images(log, rate_inputs);
+            let images = state.scanner.find_due_images(log, rate_inputs);
             state.merge_candidates(images);
         }
         let mut keys = self.assign_images(state, log, request);

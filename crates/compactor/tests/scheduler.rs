@@ -234,7 +234,7 @@ async fn a_new_leader_finds_a_compacted_block_without_a_base_image() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn idle_files_do_not_delay_the_survey() {
+async fn idle_files_do_not_delay_the_scan() {
     let mut fixture = Fixture::create().await;
     for file in (100..20_000).map(FileId) {
         let retention = RetentionPolicy::default();

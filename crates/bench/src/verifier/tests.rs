@@ -85,7 +85,7 @@ impl ReferenceStore {
     }
 
     /// Delivers the operations in shuffled batches of `batch_size`.
-    fn verify_operations(&self, batch_size: usize) -> Verdict {
+    fn verify_operations(&self, batch_size: usize) -> VerificationResult {
         let mut verifier = Verifier::new(Duration::ZERO).unwrap();
         for batch in self.operations.clone().chunks_mut(batch_size) {
             let watermark = Timestamp(batch.last().unwrap().end.0 + 1);

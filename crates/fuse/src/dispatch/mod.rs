@@ -36,7 +36,7 @@ use crate::files::writer::{WritePart, Writer};
 use crate::kernel_cache::KernelState;
 use crate::kernel_cache::attributes::VersionStatus;
 use crate::locks::Locks;
-use crate::locks::requests::{LockRequest, WHOLE_FILE, convert_lock_type};
+use crate::locks::requests::LockRequest;
 use crate::namespace::Namespace;
 use crate::namespace::open_permissions::require_open_permission;
 
@@ -505,18 +505,8 @@ impl AsyncFilesystem for Dispatcher {
         last: u64,
         lock_type: LockType,
     ) -> Result<Option<LockResponse>> {
-        let (kind, range) = (LockKind::Fcntl, ByteRange::new(start, last + 1));
-        let inode_number = self.files.opens.get_item(handle)?.inode_number;
-        let request = LockRequest {
-            handle,
-            inode_number,
-            kind,
-            owner,
-            range,
-            mode: convert_lock_type(lock_type),
-            process_id: 0,
-            user_id: context.uid(),
-        };
+        let request = self.locks.build_request(context, handle, owner, lock_type)?;
+        let request = LockRequest { range: ByteRange::new(start, last + 1), ..request };
         self.locks
             .find_lock_conflict(self.locks.resolve_lock_range(context.pid(), request).await?)
             .await
@@ -535,18 +525,8 @@ impl AsyncFilesystem for Dispatcher {
         non_blocking: bool,
     ) -> Result<()> {
         let _request = self.save_lock(context, handle, lock_type)?;
-        let (kind, range) = (LockKind::Fcntl, ByteRange::new(start, last + 1));
-        let inode_number = self.files.opens.get_item(handle)?.inode_number;
-        let request = LockRequest {
-            handle,
-            inode_number,
-            kind,
-            owner,
-            range,
-            mode: convert_lock_type(lock_type),
-            process_id,
-            user_id: context.uid(),
-        };
+        let request = self.locks.build_request(context, handle, owner, lock_type)?;
+        let request = LockRequest { range: ByteRange::new(start, last + 1), process_id, ..request };
         let request = self.locks.resolve_lock_range(context.pid(), request).await?;
         let _caller = self.kernel.cache.lookups.register_caller(context.pid());
         self.locks.set_range_lock(context, request, !non_blocking).await
@@ -563,18 +543,8 @@ impl AsyncFilesystem for Dispatcher {
         non_blocking: bool,
     ) -> Result<()> {
         let _request = self.save_lock(context, handle, lock_type)?;
-        let (kind, range) = (LockKind::Flock, WHOLE_FILE);
-        let inode_number = self.files.opens.get_item(handle)?.inode_number;
-        let request = LockRequest {
-            handle,
-            inode_number,
-            kind,
-            owner,
-            range,
-            mode: convert_lock_type(lock_type),
-            process_id,
-            user_id: context.uid(),
-        };
+        let request = self.locks.build_request(context, handle, owner, lock_type)?;
+        let request = LockRequest { kind: LockKind::Flock, process_id, ..request };
         let _caller = self.kernel.cache.lookups.register_caller(context.pid());
         self.locks.set_flock(context, number, request, !non_blocking).await
     }

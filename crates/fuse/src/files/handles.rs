@@ -20,7 +20,7 @@ use crate::error::{
     Result, convert_attempt_error, convert_error, convert_read_error, repeat_attempts,
 };
 use crate::files::Files;
-use crate::files::holds::Hold;
+use crate::files::holds::OpenFileReference;
 use crate::files::parallel_readahead::ParallelReadahead;
 use crate::files::pending_version::PendingVersion;
 use crate::files::pinned_version::PinnedVersion;
@@ -101,7 +101,7 @@ pub(crate) struct OpenFile {
     pub(crate) access: Access,
     pub(crate) readahead: ParallelReadahead,
     pub(crate) root: Arc<MountRoot>,
-    pub(crate) _hold: Hold,
+    pub(crate) _hold: OpenFileReference,
     /// An earlier open of the same node, which must continue to determine its attributes.
     pub(crate) _first_open: Option<Arc<OpenFile>>,
 }

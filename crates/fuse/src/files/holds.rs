@@ -30,7 +30,7 @@ struct Report {
 }
 
 /// Keeps a file held until it is dropped.
-pub(crate) struct Hold {
+pub(crate) struct OpenFileReference {
     held_files: Arc<HeldFiles>,
     key: FileKey,
 }
@@ -55,12 +55,12 @@ impl HeldFiles {
     }
 
     /// Like [`Self::hold_file`], but the root group learns of the hold only with the next report.
-    pub(crate) fn add_hold(self: &Arc<Self>, key: FileKey) -> Result<Hold> {
+    pub(crate) fn add_hold(self: &Arc<Self>, key: FileKey) -> Result<OpenFileReference> {
         add_open(&mut self.open_counts.lock(), key)?;
-        Ok(Hold { held_files: self.clone(), key })
+        Ok(OpenFileReference { held_files: self.clone(), key })
     }
 
-    pub(crate) async fn hold_file(self: &Arc<Self>, key: FileKey) -> Result<Hold> {
+    pub(crate) async fn hold_file(self: &Arc<Self>, key: FileKey) -> Result<OpenFileReference> {
         let hold = self.add_hold(key)?;
         let mut report = self.last_report.lock().await;
         if report.time.is_none() || report.request.files.binary_search(&key).is_err() {
@@ -112,7 +112,7 @@ impl HeldFiles {
     }
 }
 
-impl Drop for Hold {
+impl Drop for OpenFileReference {
     fn drop(&mut self) {
         let mut open_counts = self.held_files.open_counts.lock();
         if let Some(open_count @ 2..) = open_counts.remove(&self.key) {

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::error::{Result, convert_attempt_error, repeat_attempts};
 use crate::files::Files;
 use crate::files::handles::{Access, OpenFile};
-use crate::files::holds::Hold;
+use crate::files::holds::OpenFileReference;
 use crate::files::pinned_version::PinnedVersion;
 use crate::kernel_cache::nodes::Node;
 use crate::saved_state::{OpenPart, StateKey};
@@ -36,7 +36,7 @@ struct SavedOpen {
 }
 
 /// The opens of a killed mount, whose files this mount already holds.
-pub(crate) struct InheritedOpens(Vec<(FileHandle, SavedOpen, Hold)>);
+pub(crate) struct InheritedOpens(Vec<(FileHandle, SavedOpen, OpenFileReference)>);
 
 /// The node and the handle that each request has created.
 pub(crate) type OpenRequests = BTreeMap<u64, (INodeNo, FileHandle)>;
@@ -96,10 +96,11 @@ impl Files {
         &self,
         InheritedOpens(opens): InheritedOpens,
     ) -> OpenRequests {
-        let restore_access = async |(handle, saved, hold): (FileHandle, SavedOpen, Hold)| {
-            let file = self.client.attach_file(saved.file, saved.fence_count);
-            (handle, self.restore_access(handle, &saved, &file).await, file, saved, hold)
-        };
+        let restore_access =
+            async |(handle, saved, hold): (FileHandle, SavedOpen, OpenFileReference)| {
+                let file = self.client.attach_file(saved.file, saved.fence_count);
+                (handle, self.restore_access(handle, &saved, &file).await, file, saved, hold)
+            };
         let accesses = Vec::from_iter(opens.into_iter().map(restore_access));
         let mut accesses = stream::iter(accesses).buffered(MAX_CONCURRENT_PINS);
         let mut requests = OpenRequests::new();
@@ -179,7 +180,7 @@ impl Files {
         saved: SavedOpen,
         file: File,
         access: Access,
-        hold: Hold,
+        hold: OpenFileReference,
     ) {
         let (number, root) =
             (INodeNo(saved.number), self.kernel.cache.lookups.acquire_root().await);

@@ -40,15 +40,31 @@ impl LockRequest {
     }
 }
 
-pub(crate) fn convert_lock_type(lock_type: LockType) -> LockMode {
-    match lock_type {
-        LockType::Read => LockMode::Shared,
-        LockType::Write => LockMode::Exclusive,
-        LockType::Unlock => LockMode::Unlocked,
-    }
-}
-
 impl Locks {
+    /// Returns the `fcntl` request of `owner` for the whole file of `handle`, without a process.
+    pub(crate) fn build_request(
+        &self,
+        context: &RequestContext,
+        handle: FileHandle,
+        owner: LockOwner,
+        lock_type: LockType,
+    ) -> Result<LockRequest> {
+        Ok(LockRequest {
+            handle,
+            inode_number: self.files.opens.get_item(handle)?.inode_number,
+            kind: LockKind::Fcntl,
+            owner,
+            range: WHOLE_FILE,
+            mode: match lock_type {
+                LockType::Read => LockMode::Shared,
+                LockType::Write => LockMode::Exclusive,
+                LockType::Unlock => LockMode::Unlocked,
+            },
+            process_id: 0,
+            user_id: context.uid(),
+        })
+    }
+
     /// Corrects the range of an `fcntl` request of `thread_id`. If it is relative to the end of the
     /// file, the kernel has computed it from its cached size.
     pub(crate) async fn resolve_lock_range(

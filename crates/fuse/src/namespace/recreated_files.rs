@@ -15,7 +15,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::caller::thread_status::find_process_id;
 use crate::error::{Result, convert_error};
-use crate::files::holds::Hold;
+use crate::files::holds::OpenFileReference;
 use crate::namespace::Namespace;
 use crate::namespace::entries::ChildEntry;
 
@@ -25,7 +25,7 @@ const EXIT_POLL_INTERVAL: Duration = Duration::from_millis(500);
 
 pub(crate) struct RemovedFile {
     backup: NamespaceChange,
-    _hold: Hold,
+    _hold: OpenFileReference,
 }
 
 /// By the ID of the removing thread and the entry.

@@ -19,13 +19,13 @@ const ENTRIES_PER_STEP: usize = 8192;
 const ENTRIES_PER_FILE: usize = 16;
 const INITIAL_FILES_PER_STEP: usize = 256;
 
-pub(crate) struct Survey {
+pub(crate) struct CandidateScanner {
     cursors: [Cursor; 3],
     /// While not all files have been added once, the last that has been.
     initial_listing: Option<Option<FileId>>,
 }
 
-impl Default for Survey {
+impl Default for CandidateScanner {
     fn default() -> Self {
         let versions = [ImageVersion::Latest, ImageVersion::Base, ImageVersion::Held(Version(0))];
         let cursors = versions.map(|first_version| Cursor { first_version, ..Cursor::default() });
@@ -33,7 +33,7 @@ impl Default for Survey {
     }
 }
 
-impl Survey {
+impl CandidateScanner {
     pub fn add_file(&mut self, file: FileId) {
         self.cursors.iter_mut().for_each(|cursor| _ = cursor.waiting_files.insert(file));
     }
