@@ -28,7 +28,7 @@ one that it has, unless that is invalid or has fewer chunks, so a disk that fail
 |---|---|
 | Members scrub a group on request | Survives a change of the root leader, but misses a piece that no member has |
 | Verify all live pieces | Reads the whole cluster for each node |
-| Verify the groups that the node left while it was draining or down | Tried. `a_removal_waits_for_unmounted_disks_with_needed_shards` failed, and passed once moves of active nodes were recorded too |
+| Verify the groups that the node left while it was draining or down | Tried, and dropped: it misses a group that the balancer has moved away from a node whose disk was declared lost |
 | **Verify the live pieces of every group that the node has ever left** | Chosen. The map records former members until they leave the cluster |
 
 One function serves the root leader and `node drain`. Recording a verified drain in the map would let a removal skip the check, but parts can be damaged between the two commands.

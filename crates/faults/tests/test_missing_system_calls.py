@@ -16,8 +16,8 @@ def start_nodes_without(cluster, system_call, error, log_path):
     tracer = ["strace", "-Df", "-o", os.devnull, "--seccomp-bpf", f"--trace={system_call}"]
     command = [*tracer, f"--inject={system_call}:error={error}", "piecelog", "cluster", "up"]
     with log_path.open("w") as log:
-        options = {"stdout": log, "stderr": log, "check": False}
-        return subprocess.run([*command, "--dir", cluster.directory], **options).returncode
+        command += ["--dir", cluster.directory]
+        return subprocess.run(command, stdout=log, stderr=log, check=False).returncode
 
 
 def read_node_logs(cluster):

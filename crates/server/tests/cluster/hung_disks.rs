@@ -492,11 +492,29 @@ async fn change_nodes(
     }
 }
 
-/// Drains the nodes 3 to 5, which run without their second disks, to the nodes 6 to 8.
+/// Appends 32 pieces, of which at least 8 are on the second disk of every node. Nodes choose their
+/// disks independently, unless only one works.
+async fn append_pieces_to_second_disks(cluster: &TestCluster, file: &File) {
+    append_pieces(file, 24).await;
+    let set_fault = |fault: Option<DirectoryFault>| {
+        for machine in &cluster.machines[FIRST_STORAGE_INDEX..] {
+            machine.disk().set_directory_fault(fault.map(|fault| ("/data/pieces".into(), fault)));
+        }
+    };
+    set_fault(Some(DirectoryFault::ReadOnly));
+    sleep(DETECTION_TIME).await;
+    append_pieces(file, 8).await;
+    set_fault(None);
+}
+
+/// Drains the nodes 3 to 5 to the nodes 6 to 8, without the second disks, which have the only copies
+/// of some pieces.
 async fn drain_three_nodes(cluster: &mut TestCluster, client: &Client, file: &File) {
-    append_pieces(file, 32).await;
+    append_pieces_to_second_disks(cluster, file).await;
     lose_second_disks(cluster, client, &[3, 4, 5]).await;
     replace_storage_nodes(cluster, client, 3).await;
+    let report = verify_path(client, "/", drop).await.unwrap();
+    assert!(report.damaged_files["/grid"].unreadable_piece_count >= 8, "{report}");
 }
 
 #[test]
@@ -664,7 +682,7 @@ fn a_removal_waits_until_corrupt_parts_have_been_replaced() {
 #[test]
 fn a_removal_waits_for_unmounted_disks_with_needed_shards() {
     run_with_storage_nodes(6, async |cluster, client, file| {
-        append_pieces(file, 32).await;
+        append_pieces_to_second_disks(cluster, file).await;
         let indexes = [3, 4, 5];
         indexes.iter().for_each(|&index| _ = cluster.configs.nodes[index].data_directories.pop());
         let all_indexes = Vec::from_iter(FIRST_STORAGE_INDEX..9);
