@@ -11,6 +11,7 @@ Each entry has a problem, the options with their numbers, and the choice.
 - [Tags and restores by path run in batches](decisions/batched-path-changes.md)
 - [The blocking client and the language bindings](decisions/blocking-client.md)
 - [No call holds up a log group](decisions/bounded-log-work.md)
+- [Tagged fields, and the migration to format 4](decisions/tagged-fields.md)
 - [Hedging and replica choice in the client](decisions/client-hedging.md)
 - [Cluster formation and node identity](decisions/cluster-formation.md)
 - [Distributing the cluster map](decisions/cluster-map.md)

@@ -4,6 +4,8 @@
 //! Usage: `fill_index PATH COUNT` commits random 4 KiB writes, and `fill_index PATH` an image of
 //! every block.
 
+use std::time::Duration;
+
 use anyhow::{Context, Result};
 use futures::future::try_join_all;
 use piecelog_client::{Client, ClientOptions, Environment, VersionSelector, load_config};
@@ -45,7 +47,12 @@ async fn main() -> Result<()> {
 
 impl Writer {
     async fn run(mut self, index: u64, write_count: Option<u64>) -> Result<()> {
-        let request = OpenLease { group: self.file.group, client: String::new(), secret: None };
+        let request = OpenLease {
+            group: self.file.group,
+            client: String::new(),
+            secret: None,
+            retry_timeout: Duration::ZERO,
+        };
         self.lease = self.call_log(request).await?;
         if let Some(write_count) = write_count {
             for _ in (index..write_count).step_by(WRITER_COUNT as usize) {

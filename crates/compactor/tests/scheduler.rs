@@ -31,9 +31,11 @@ impl Fixture {
         let mut log = LogState::new(FILE.group, HistoryOptions::default());
         let retention = RetentionPolicy { window: Duration::from_secs(1), history_bytes };
         log.apply(Command::CreateFile { file: FILE.id, retention }).unwrap();
-        let Ok(Output::Lease(lease)) =
-            log.apply(Command::OpenLease { client: String::new(), secret: None })
-        else {
+        let Ok(Output::Lease(lease)) = log.apply(Command::OpenLease {
+            client: String::new(),
+            secret: None,
+            retry_timeout: Duration::ZERO,
+        }) else {
             panic!("no lease")
         };
         let scheduler = Scheduler::new(SchedulerOptions::default());

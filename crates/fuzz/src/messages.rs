@@ -106,7 +106,11 @@ pub fn apply_commands(recording: &Recording, mut input: &[u8]) -> Result<()> {
         commit.expect("the workload commits").get_commit().expect("it is a commit").file;
     let mut state = LogState::new(group, HistoryOptions::default());
     state.apply(Command::CreateFile { file, retention: RetentionPolicy::default() })?;
-    state.apply(Command::OpenLease { client: String::new(), secret: None })?;
+    state.apply(Command::OpenLease {
+        client: String::new(),
+        secret: None,
+        retry_timeout: Duration::ZERO,
+    })?;
     let mut now_ms = 0;
     while let Ok(command) = codec::take(&mut input) {
         now_ms += 1000;

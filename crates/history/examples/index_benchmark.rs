@@ -76,7 +76,11 @@ impl Benchmark {
         state.apply(Command::CreateFile { file: FILE.id, retention }).unwrap();
         let open_lease = |_| {
             state
-                .apply(Command::OpenLease { client: String::new(), secret: None })
+                .apply(Command::OpenLease {
+                    client: String::new(),
+                    secret: None,
+                    retry_timeout: Duration::ZERO,
+                })
                 .map(|_| 0)
                 .unwrap()
         };
@@ -237,7 +241,11 @@ impl Benchmark {
     }
 
     fn pin_latest_version(&mut self) {
-        self.time_command(Command::OpenLease { client: String::new(), secret: None });
+        self.time_command(Command::OpenLease {
+            client: String::new(),
+            secret: None,
+            retry_timeout: Duration::ZERO,
+        });
         let (lease, settled) = (self.get_pin_lease(), Default::default());
         let header = RequestHeader { lease: lease.into(), sequence: Sequence(0), settled };
         let selector = VersionSelector::Latest;

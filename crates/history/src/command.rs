@@ -49,6 +49,8 @@ pub enum Command {
     OpenLease {
         client: String,
         secret: Option<LeaseSecret>,
+        #[serde(default)]
+        retry_timeout: Duration,
     },
     /// Fails with `LeaseEnded` unless the lease is active.
     SettleLease {

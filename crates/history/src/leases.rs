@@ -29,6 +29,8 @@ use crate::Output;
 use crate::paged_map::PagedMap;
 use crate::pieces::SequenceKey;
 
+const MAX_RESULT_RETENTION: Duration = Duration::from_hours(24);
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 enum Phase {
     #[default]
@@ -50,6 +52,9 @@ pub(crate) struct Lease {
     pub locked_files: OrdSet<FileId>,
     /// The client's description of itself.
     pub client: Arc<str>,
+    /// The results are kept for at least this long after the end of the lease.
+    #[serde(default)]
+    pub retry_timeout_ms: u32,
     /// A snapshot encodes it separately.
     #[serde(skip)]
     pub secret: Option<LeaseSecret>,
@@ -158,11 +163,16 @@ impl LeaseTable {
         client: &str,
         secret: Option<LeaseSecret>,
         renewal_ms: Option<u64>,
+        retry_timeout: Duration,
     ) -> LeaseId {
         let client = client[..client.floor_char_boundary(MAX_NAME_BYTES)].into();
+        let retry_timeout_ms = retry_timeout.min(MAX_RESULT_RETENTION).as_millis() as u32;
         self.last_id = self.last_id.next();
         self.active_count += 1;
-        self.by_id.insert(self.last_id.0, Lease { client, secret, renewal_ms, ..Lease::default() });
+        self.by_id.insert(
+            self.last_id.0,
+            Lease { client, secret, renewal_ms, retry_timeout_ms, ..Lease::default() },
+        );
         self.last_id
     }
 

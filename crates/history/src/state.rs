@@ -121,7 +121,9 @@ impl LogState {
             Command::RecordRename { revision } => self.record_rename(revision),
             Command::CloseTags(request) => self.close_tags(request)?,
             Command::SetLeaseTimeout(timeout) => self.context.leases.timeout = Some(timeout),
-            Command::OpenLease { client, secret } => return Ok(self.open_lease(&client, secret)),
+            Command::OpenLease { client, secret, retry_timeout } => {
+                return Ok(self.open_lease(&client, secret, retry_timeout));
+            }
             Command::Commit(request) => return self.apply_commit(&request),
             Command::CommitInline(request) => return self.apply_inline_commit(request),
             Command::DeclineInline(header) => return self.decline_inline_commit(&header),

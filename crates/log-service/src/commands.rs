@@ -127,12 +127,12 @@ fn store_pack(group: Arc<LogGroup>, request: StorePack, responder: Responder<Sto
 }
 
 fn open_lease(group: Arc<LogGroup>, request: OpenLease, responder: Responder<OpenLease>) {
-    let OpenLease { mut client, secret, .. } = request;
+    let OpenLease { mut client, secret, retry_timeout, .. } = request;
     if let Err(error) = group.check_lease_count() {
         return responder.respond(Err(error.into()));
     }
     client.truncate(client.floor_char_boundary(MAX_NAME_BYTES));
-    let command = Command::OpenLease { client, secret };
+    let command = Command::OpenLease { client, secret, retry_timeout };
     group.clone().submit_command(command, move |result| {
         let lease = result.and_then(LeaseId::from_output);
         responder.respond(lease.inspect(|&id| group.track_lease(LeaseHandle { id, secret })));

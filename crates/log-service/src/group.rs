@@ -5,12 +5,12 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use parking_lot::Mutex;
 use piecelog_compactor::{Scheduler, SchedulerOptions};
+use piecelog_proto::RpcError;
 use piecelog_proto::cluster::ClusterSettings;
 use piecelog_proto::log::LogGroupStatus;
-use piecelog_proto::{MIN_FORMAT_VERSION, RpcError};
 use piecelog_raft::Replica;
 use piecelog_service::NodeContext;
-use piecelog_service::feature_level::require_feature_level;
+use piecelog_service::feature_level::require_migrated_state;
 use tokio::sync::Notify;
 
 use super::LogMachine;
@@ -75,10 +75,10 @@ impl LogGroup {
         }
     }
 
-    /// Refuses a request until the replica has reached feature level [`MIN_FORMAT_VERSION`].
+    /// Refuses a request until the replica has reached the lowest feature level that serves clients.
     pub fn require_migration(&self) -> Result<(), RpcError> {
         if !self.is_migrated.load(Ordering::Relaxed) {
-            require_feature_level(&self.replica, MIN_FORMAT_VERSION)?;
+            require_migrated_state(&self.replica)?;
             self.is_migrated.store(true, Ordering::Relaxed);
         }
         Ok(())

@@ -6,8 +6,9 @@
 use std::time::Duration;
 
 use futures::FutureExt;
-use futures::future::{join, join_all};
+use futures::future::join_all;
 use piecelog_history::Command;
+use piecelog_proto::MIN_FORMAT_VERSION;
 use piecelog_proto::RpcError;
 use piecelog_service::feature_level::raise_feature_level;
 use piecelog_service::lease_timeout::replicate_lease_timeout;
@@ -67,13 +68,25 @@ impl LogGroup {
             tokio::select! {
                 biased;
                 _ = changes.wait_for(|current| *current != leadership) => {}
-                _ = join(self.drive_clock(leadership.term), raise_feature_level(&self.replica, leadership.term)) => {}
+                () = self.drive_clock(leadership.term) => {}
+                () = self.follow_format_version(leadership.term) => {}
                 () = self.run_service_clock() => {}
                 () = replicate_lease_timeout(&self.context, &self.replica, leadership.term) => {}
                 () = self.expire_leases(leadership.term) => {}
                 () = self.upload_packs() => {}
             }
             *self.leader_state.lock() = None;
+        }
+    }
+
+    /// Keeps the feature level at the format version of the cluster map. It never returns.
+    async fn follow_format_version(&self, term: u64) {
+        let (mut maps, mut level) =
+            (self.context.cluster_router.subscribe_map(), MIN_FORMAT_VERSION);
+        loop {
+            raise_feature_level(&self.replica, term, level).await;
+            let newer_map = maps.wait_for(|map| map.format_version > level).await;
+            level = newer_map.expect("the router outlives the group").format_version;
         }
     }
 

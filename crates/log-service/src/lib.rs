@@ -28,7 +28,6 @@ use std::sync::Arc;
 
 use parking_lot::RwLock;
 use piecelog_compactor::SchedulerOptions;
-use piecelog_proto::control::GetFeatureLevel;
 use piecelog_proto::log::{GetLogStatus, LogGroupStatus};
 use piecelog_proto::{GroupId, Request, RpcError};
 use piecelog_raft::Replica;
@@ -57,9 +56,6 @@ impl LogService {
     pub fn register(self: &Arc<Self>, router: &mut Router) {
         router.add_handler(self, |service, GetLogStatus, _, responder| {
             responder.respond(Ok(service.list_statuses()));
-        });
-        router.add_handler(self, |_, GetFeatureLevel, _, responder| {
-            responder.respond(Ok(piecelog_proto::FORMAT_VERSION));
         });
         let mut routes = GroupRoutes { service: self, router };
         routes.add_commands();

@@ -8,6 +8,7 @@ use std::time::Duration;
 use piecelog_history::{Command, HistoryOptions, IndexChanges, LogState, Output};
 use piecelog_legacy::{ValueKind, is_legacy_record};
 use piecelog_proto::codec::DecodeError;
+use piecelog_proto::codec::compression::{compress_chunk, decompress_chunk};
 use piecelog_proto::{GroupId, MIN_FORMAT_VERSION, RpcError};
 use piecelog_raft::{DigestJob, SnapshotChunks, StateMachine};
 use piecelog_service::feature_level::FeatureLevels;
@@ -107,7 +108,7 @@ impl StateMachine for LogMachine {
     }
 
     fn create_snapshot(&mut self) -> SnapshotChunks {
-        self.0.create_snapshot()
+        Box::new(self.0.create_snapshot().map(compress_chunk))
     }
 
     fn prepare_digest(&self) -> DigestJob {
@@ -115,7 +116,7 @@ impl StateMachine for LogMachine {
     }
 
     fn restore_chunk(&mut self, chunk: &[u8]) -> Result<(), DecodeError> {
-        self.0.restore_chunk(chunk).inspect(|()| self.publish_tag_revision())
+        self.0.restore_chunk(&decompress_chunk(chunk)?).inspect(|()| self.publish_tag_revision())
     }
 
     fn validate_snapshot(&self) -> Result<(), String> {

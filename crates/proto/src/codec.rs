@@ -5,6 +5,7 @@
 //! the encoding of `None`, so options must not be nested. Bulk data uses [`compact`] instead.
 
 pub mod compact;
+pub mod compression;
 
 use std::fmt;
 

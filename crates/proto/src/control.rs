@@ -17,7 +17,6 @@ define_methods! {
     154, Node: WaitForReplicas => ();
     155, Node: FinishVoterChange => ();
     156, Node: AnnounceMember => ();
-    157, Node: GetFeatureLevel => u32;
     164, Node: ExchangeAddresses => Vec<Endpoint>;
     165, Node: ReportUsage => ();
 }
@@ -80,6 +79,8 @@ pub struct Heartbeat {
     /// The node's configuration and health. `is_up` is false if it is shutting down, and `state`
     /// is ignored.
     pub info: NodeInfo,
+    /// The highest format version that the node supports.
+    pub format_version: u32,
 }
 
 /// Returns an update as soon as the recipient has one, or `None` after a heartbeat interval.
@@ -123,7 +124,3 @@ pub struct FinishVoterChange {
     pub group: GroupId,
     pub map_version: u64,
 }
-
-/// Asks for the highest feature level of log groups that the recipient supports.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct GetFeatureLevel;

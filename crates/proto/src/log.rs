@@ -12,6 +12,7 @@ pub mod space;
 mod stale_reads;
 
 use std::ops::{Range, RangeInclusive};
+use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -62,6 +63,9 @@ pub struct OpenLease {
     pub client: String,
     /// If it is set, the lease refuses every request that lacks it.
     pub secret: Option<LeaseSecret>,
+    /// For how long the client repeats a request. After the end of the lease, the group keeps its
+    /// results for this long, but for at least 15 minutes and at most 24 hours (I2).
+    pub retry_timeout: Duration,
 }
 
 /// Restarts the timeout of a lease. It is logged if `settled` is not empty, or if the lease has had
@@ -293,6 +297,7 @@ pub struct GetLogStatus;
 pub struct LogGroupStatus {
     pub group: GroupId,
     pub is_leader: bool,
+    pub feature_level: u32,
     pub file_count: u64,
     pub lease_count: u64,
     pub pin_count: u64,

@@ -15,7 +15,6 @@ define_methods! {
     110, Admin: ChangeNode => ();
     111, Admin: SetClusterSettings => ();
     112, Admin: RecoverGroups => RecoveredGroups;
-    114, Admin: GetFormatVersion => u32;
     115, Admin: ApplyAdminChange => Result<(), AdminRevision>;
     120, Admin: CreateToken => String;
     121, Admin: ListTokens => Vec<TokenInfo>;
@@ -95,10 +94,6 @@ pub enum AdminChange {
     Settings(SetClusterSettings),
     Revocation(RevokeToken),
 }
-
-/// Asks for the highest format version that the recipient supports.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct GetFormatVersion;
 
 /// Enables `format_version`, unless the cluster has it. Only entries before format 4 contain it.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use piecelog_controller::membership::MembershipCommand;
+use piecelog_proto::cluster::NodeInfo;
 use piecelog_proto::cluster::{Endpoint, NodeState};
 use piecelog_proto::control::{
     AnnounceMember, FinishVoterChange, GetGroupAssignment, GroupAssignment, Heartbeat, ReportUsage,
@@ -66,7 +67,7 @@ impl RootService {
         self: Arc<Self>,
         heartbeat: Heartbeat,
     ) -> Result<NodeState, RpcError> {
-        let (node, health) = (heartbeat.node, heartbeat.info.health);
+        let Heartbeat { node, format_version, info: NodeInfo { health, .. } } = heartbeat;
         let idle_time =
             if heartbeat.info.is_up { Duration::ZERO } else { self.options.down_timeout };
         let replica = self.get_leading_replica()?;
@@ -75,12 +76,13 @@ impl RootService {
         }
         self.reported_health.lock().insert(node, health);
         self.node_timers.set_idle_time(node, idle_time);
+        self.record_format_version(node, format_version).await?;
         replica.read_state().membership.get_node_state(node).ok_or(RpcError::StaleMap)
     }
 
     /// Checks that the node answers at its address after reading the owner of its name. A delayed
     /// heartbeat from a wiped identity can therefore not displace that identity's successor.
-    async fn register_node(&self, Heartbeat { node, info }: Heartbeat) -> Result<(), RpcError> {
+    async fn register_node(&self, Heartbeat { node, info, .. }: Heartbeat) -> Result<(), RpcError> {
         let name_owner = self.get_replica()?.read_state().membership.find_name_owner(&info.name);
         let endpoint = Endpoint { node: Some(node), address: info.address.clone() };
         let member = self.context.cluster_router.get_endpoint(self.context.node_id);

@@ -54,6 +54,7 @@ impl<'a> Controller<'a> {
         service.disk_timers.clear();
         service.log_disk_timers.clear();
         service.reported_health.lock().clear();
+        service.reported_format_versions.lock().clear();
         service.node_timers.clear();
         service.holder_timers.clear();
         service.usage.lock().clear();

@@ -6,6 +6,7 @@ mod administration;
 mod backups;
 mod controller;
 mod digest;
+mod format_versions;
 mod idle_timers;
 mod intents;
 mod lease_checks;
@@ -28,7 +29,7 @@ use piecelog_proto::cluster::{ClusterMap, CounterSkip, NodeHealth};
 use piecelog_proto::{MIN_FORMAT_VERSION, NodeId, RpcError};
 use piecelog_raft::{RaftHost, Replica};
 use piecelog_rpc::{Router, Secret};
-use piecelog_service::feature_level::{raise_feature_level, require_feature_level};
+use piecelog_service::feature_level::{raise_feature_level, require_migrated_state};
 use piecelog_service::{NodeContext, run_while_leading};
 
 use self::controller::{Controller, announce_leader};
@@ -82,6 +83,8 @@ pub struct RootService {
     usage: Mutex<ClusterUsage>,
     /// What each node has reported in this term. The controller copies it into the map.
     reported_health: Mutex<BTreeMap<NodeId, NodeHealth>>,
+    /// The nodes that support a later format version than the cluster has.
+    reported_format_versions: Mutex<BTreeMap<NodeId, u32>>,
     /// Locked from the comparison of an `AdminRevision` until its change is applied.
     admin_change_count: tokio::sync::Mutex<u64>,
 }
@@ -105,6 +108,7 @@ impl RootService {
             recorded_renames: Default::default(),
             usage: Mutex::default(),
             reported_health: Mutex::default(),
+            reported_format_versions: Mutex::default(),
             log_disk_timers: IdleTimers::default(),
             admin_change_count: Default::default(),
         })
@@ -129,9 +133,9 @@ impl RootService {
                 self.publish_map(&replica);
             }
         };
-        let (service, replica) = (&*self, &replica);
+        let (service, replica) = (&self, &replica);
         let lead = run_while_leading(replica, |term| async move {
-            raise_feature_level(replica, term).await;
+            raise_feature_level(replica, term, MIN_FORMAT_VERSION).await;
             tokio::join!(
                 Controller::new(service, replica, term).run(),
                 announce_leader(&service.context),
@@ -142,6 +146,7 @@ impl RootService {
                 },
                 intents::drive_intents(&service.context, replica),
                 service.remove_untagged_backups(),
+                service.repeat_deletions_after_migration(replica),
                 service.record_renames(replica),
                 service.remove_abandoned_files()
             );
@@ -192,14 +197,14 @@ impl RootService {
         if !leadership.is_leading {
             return Err(RpcError::NotLeader { leader });
         }
-        require_feature_level(&replica, MIN_FORMAT_VERSION).map(|()| replica)
+        require_migrated_state(&replica).map(|()| replica)
     }
 
     /// Runs `query` on a state that reflects every command committed before the call.
     async fn query_latest<T>(&self, query: impl FnOnce(&RootMachine) -> T) -> Result<T, RpcError> {
         let replica = self.get_replica()?;
         replica.wait_for_read_barrier().await?;
-        require_feature_level(&replica, MIN_FORMAT_VERSION)?;
+        require_migrated_state(&replica)?;
         Ok(query(&replica.read_state()))
     }
 

@@ -1,17 +1,44 @@
 //! Repeats the deletions that the survivor of a recovered log group may have missed.
 
 use std::sync::Arc;
+use std::time::Duration;
 
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 use piecelog_proto::log::DeleteHistories;
 use piecelog_proto::namespace::RepeatDeletions;
 use piecelog_proto::{FileId, RpcError, require};
+use piecelog_raft::Replica;
 
 use super::RootService;
+use super::machine::{RootCommand, RootMachine};
 
 const MAX_RANGES_PER_REQUEST: usize = 1024;
+const RETRY_DELAY: Duration = Duration::from_secs(1);
 
 impl RootService {
+    /// Repeats the deletions of all log groups, if the migration of the root group requires that.
+    pub(super) async fn repeat_deletions_after_migration(
+        self: &Arc<Self>,
+        replica: &Replica<RootMachine>,
+    ) {
+        if !replica.read_state().must_repeat_deletions {
+            return;
+        }
+        let map = replica.read_state().membership.map.clone();
+        let repetitions = map.list_log_groups().map(|group| async move {
+            let mut next_start = Some(FileId(0));
+            while let Some(start) = next_start {
+                match self.clone().repeat_deletions(RepeatDeletions { group, start }).await {
+                    Ok(start) => next_start = start,
+                    Err(_) => tokio::time::sleep(RETRY_DELAY).await,
+                }
+            }
+        });
+        join_all(Vec::from_iter(repetitions)).await;
+        // After a failure, the next leader starts again.
+        let _ = replica.execute(RootCommand::FinishRepeatedDeletions).await;
+    }
+
     pub(super) async fn repeat_deletions(
         self: Arc<Self>,
         RepeatDeletions { group, start }: RepeatDeletions,

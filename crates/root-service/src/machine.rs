@@ -14,6 +14,7 @@ use piecelog_namespace::{
     ChangeProgress, Namespace, NamespaceChunk, NamespaceCommand, split_into_chunks,
 };
 use piecelog_proto::cluster::{ClusterEpoch, ClusterMap, CounterSkip};
+use piecelog_proto::codec::compression::{compress_chunk, decompress_chunk};
 use piecelog_proto::codec::{self, DecodeError};
 use piecelog_proto::control::FoundingRecord;
 use piecelog_proto::membership::TokenInfo;
@@ -61,8 +62,10 @@ pub enum RootCommand {
         digest: u64,
         unix_ms: u64,
     },
-    /// Records the timeout of holds that every leader must enforce. Needs feature level 3.
+    /// Records the timeout of holds that every leader must enforce.
     SetLeaseTimeout(Duration),
+    /// Clears [`RootMachine::must_repeat_deletions`].
+    FinishRepeatedDeletions,
 }
 
 #[derive(Debug)]
@@ -79,6 +82,9 @@ pub struct RootMachine {
     pub(crate) namespace: Namespace,
     pub membership: Membership,
     pub(crate) tokens: TokenRegistry,
+    /// Set by the migration from format 1 or 2, whose recoveries could revive removed files.
+    #[serde(default)]
+    pub(crate) must_repeat_deletions: bool,
     #[serde(skip)]
     feature_level: u32,
     /// `None` below feature level 3.
@@ -99,7 +105,7 @@ enum SnapshotChunk {
     /// The gateway URLs that format 3 and earlier recorded, which are dropped.
     #[serde(skip_serializing, alias = "UrlFilterWords")]
     UrlVersions(IgnoredAny),
-    /// Absent at level 0, when a host may be unable to decode it.
+    /// Absent at level 0.
     FeatureLevel(u32),
     TokenKeyDigest(u64),
     LeaseTimeout(Duration),
@@ -112,6 +118,7 @@ impl RootMachine {
             namespace: Namespace::new(options.max_result_count, founding.unix_ms),
             membership: Membership::new(founding.map.clone()),
             tokens: TokenRegistry::new(founding.unix_ms),
+            must_repeat_deletions: false,
             feature_level: 0,
             lease_timeout: None,
             token_key_digest: None,
@@ -155,6 +162,7 @@ impl RootMachine {
     fn publish_format_version(&mut self) {
         let level = self.feature_level;
         if level >= MIN_FORMAT_VERSION && level > self.membership.map.format_version {
+            self.must_repeat_deletions |= self.membership.map.format_version < 3;
             self.membership.update_map(|map| map.format_version = level);
             // Converted copies of the map lack details, so all nodes must fetch the complete one.
             Arc::make_mut(&mut self.membership.map).skip_versions(0);
@@ -254,6 +262,10 @@ impl StateMachine for RootMachine {
                 self.lease_timeout = Some(timeout);
                 RootOutput::Done
             }
+            RootCommand::FinishRepeatedDeletions => {
+                self.must_repeat_deletions = false;
+                RootOutput::Done
+            }
             RootCommand::RaiseFeatureLevel(level) => {
                 self.raise_level(level);
                 RootOutput::Done
@@ -282,7 +294,7 @@ impl StateMachine for RootMachine {
             .chain(split_into_chunks(self.retired_tokens.clone(), SnapshotChunk::RetiredTokens))
             .chain(self.lease_timeout.map(SnapshotChunk::LeaseTimeout))
             .chain(namespace_chunks.map(SnapshotChunk::Namespace));
-        Box::new(chunks.map(|chunk| codec::encode(&chunk)))
+        Box::new(chunks.map(|chunk| compress_chunk(codec::encode(&chunk))))
     }
 
     fn prepare_digest(&self) -> DigestJob {
@@ -290,8 +302,8 @@ impl StateMachine for RootMachine {
         Box::new(move || crate::digest::compute_digest(&state))
     }
 
-    fn restore_chunk(&mut self, mut chunk: &[u8]) -> Result<(), DecodeError> {
-        match ValueKind::RootSnapshotChunk.take_record(&mut chunk)? {
+    fn restore_chunk(&mut self, chunk: &[u8]) -> Result<(), DecodeError> {
+        match ValueKind::RootSnapshotChunk.take_record(&mut &*decompress_chunk(chunk)?)? {
             SnapshotChunk::State(state) => *self = *state,
             SnapshotChunk::Namespace(chunk) => self.namespace.restore_chunk(chunk),
             SnapshotChunk::UrlVersions(_) => {}

@@ -11,9 +11,9 @@ use piecelog_proto::namespace::{
 };
 use piecelog_proto::path::StorePath;
 use piecelog_proto::publication::MAX_POLL_TIMEOUT;
-use piecelog_proto::{FileKey, MIN_FORMAT_VERSION, Request, Result, RpcError, require};
+use piecelog_proto::{FileKey, Request, Result, RpcError, require};
 use piecelog_rpc::{Responder, Router};
-use piecelog_service::feature_level::require_feature_level;
+use piecelog_service::feature_level::require_migrated_state;
 
 use super::RootService;
 use super::machine::{RootCommand, RootOutput};
@@ -59,7 +59,7 @@ impl RootService {
         let Lookup { location, min_revision } = request;
         if let Some(min_revision) = min_revision {
             let replica = self.get_replica()?;
-            require_feature_level(&replica, MIN_FORMAT_VERSION)?;
+            require_migrated_state(&replica)?;
             let tree = &replica.read_state().namespace.tree;
             if tree.get_revision() >= min_revision {
                 return Ok(tree.look_up(&location)?);
@@ -200,7 +200,7 @@ impl RootService {
         query: impl FnOnce(&Namespace) -> T,
     ) -> Result<T, RpcError> {
         let replica = self.get_replica()?;
-        require_feature_level(&replica, piecelog_proto::MIN_FORMAT_VERSION)?;
+        require_migrated_state(&replica)?;
         Ok(query(&replica.read_state().namespace))
     }
 

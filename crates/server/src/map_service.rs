@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use piecelog_proto::cluster::{Endpoint, MapUpdate, NodeHealth, NodeInfo, NodeState};
 use piecelog_proto::control::{ExchangeAddresses, Heartbeat, WaitForMapUpdate};
-use piecelog_proto::membership::{GetFormatVersion, GetMapUpdate};
+use piecelog_proto::membership::GetMapUpdate;
 use piecelog_proto::{ErrorKind, FORMAT_VERSION, GroupId, RpcError};
 use piecelog_rpc::Router;
 use piecelog_service::{CALL_TIMEOUT, NodeContext};
@@ -54,9 +54,6 @@ impl MapService {
     pub(crate) fn register(self: &Arc<Self>, router: &mut Router) {
         router.add_handler(self, |service, request: GetMapUpdate, _, responder| {
             responder.respond(Ok(service.create_update(request.known_version)));
-        });
-        router.add_handler(self, |_, GetFormatVersion, _, responder| {
-            responder.respond(Ok(FORMAT_VERSION));
         });
         router.add_async_handler(self, Self::wait_for_update);
     }
@@ -172,7 +169,8 @@ impl MapService {
     ) -> Result<NodeState, RpcError> {
         let (is_up, health) = (health.is_some(), health.unwrap_or_default());
         let info = NodeInfo { is_up, health, ..self.info.clone() };
-        let heartbeat = Heartbeat { node: self.context.node_id, info };
+        let heartbeat =
+            Heartbeat { node: self.context.node_id, info, format_version: FORMAT_VERSION };
         let deadline = Instant::now() + piecelog_service::CALL_TIMEOUT;
         self.context.call_group_directly(GroupId::ROOT, &heartbeat, deadline).await
     }

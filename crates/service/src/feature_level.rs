@@ -2,6 +2,8 @@
 //!
 //! Entries of formats 1 to 3 are replayed at the level that they were logged at. The first entry
 //! with tagged fields raises the level to [`MIN_FORMAT_VERSION`], below which no client is served.
+//! The root leader raises its level further once all nodes support that, which sets the format
+//! version of the cluster map, and the leaders of log groups follow the map.
 
 use std::time::Duration;
 
@@ -17,12 +19,9 @@ pub trait FeatureLevels: StateMachine {
     fn build_raise_command(level: u32) -> Self::Command;
 }
 
-/// Refuses a request unless this replica has reached `level`.
-pub fn require_feature_level<S: FeatureLevels>(
-    replica: &Replica<S>,
-    level: u32,
-) -> Result<(), RpcError> {
-    if replica.read_state().get_level() >= level {
+/// Refuses a request unless this replica has reached level [`MIN_FORMAT_VERSION`].
+pub fn require_migrated_state<S: FeatureLevels>(replica: &Replica<S>) -> Result<(), RpcError> {
+    if replica.read_state().get_level() >= MIN_FORMAT_VERSION {
         return Ok(());
     }
     // A follower may be empty or behind.
@@ -34,13 +33,13 @@ pub fn require_feature_level<S: FeatureLevels>(
         GroupId::ROOT => "the root group".into(),
         group => format!("log group {group}"),
     };
-    Err(RpcError::Refused(format!("{name} is not at feature level {level} yet")))
+    Err(RpcError::Refused(format!("{name} is not at feature level {MIN_FORMAT_VERSION} yet")))
 }
 
-/// Returns once the group has level [`MIN_FORMAT_VERSION`].
-pub async fn raise_feature_level<S: FeatureLevels>(replica: &Replica<S>, term: u64) {
-    while replica.read_state().get_level() < MIN_FORMAT_VERSION {
-        let command = S::build_raise_command(MIN_FORMAT_VERSION);
+/// Returns once the group has `level`.
+pub async fn raise_feature_level<S: FeatureLevels>(replica: &Replica<S>, term: u64, level: u32) {
+    while replica.read_state().get_level() < level {
+        let command = S::build_raise_command(level);
         if replica.execute_in_term(term, command).await.is_err() {
             tokio::time::sleep(RETRY_DELAY).await;
         }

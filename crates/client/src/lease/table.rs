@@ -114,7 +114,12 @@ impl LeaseTable {
     async fn open_lease(&self, group: GroupId, deadline: Instant) -> Result<Arc<Lease>> {
         let random_bits = self.router.pool().environment().generate_random();
         let secret = Some(LeaseSecret(random_bits.to_le_bytes()));
-        let request = OpenLease { group, client: self.options.name.clone(), secret };
+        let request = OpenLease {
+            group,
+            client: self.options.name.clone(),
+            secret,
+            retry_timeout: self.options.timeout,
+        };
         let id = self.router.call_group(group, &request, deadline).await?;
         let handle = LeaseHandle { id, secret };
         let lease = Arc::new(Lease::new(self.router.clone(), group, handle));

@@ -55,8 +55,11 @@ impl LogState {
         while let Some(timer) = self.context.pop_due_timer(&mut self.timers) {
             match timer {
                 Timer::RetainResults(lease) => {
-                    let deadline_ms =
-                        compute_deadline(now_ms, self.context.options.result_retention);
+                    let timeout_ms =
+                        self.context.leases.get(lease).map_or(0, |lease| lease.retry_timeout_ms);
+                    let retention = Duration::from_millis(timeout_ms.into())
+                        .max(self.context.options.result_retention);
+                    let deadline_ms = compute_deadline(now_ms, retention);
                     self.timers.insert((deadline_ms, Timer::ExpireResults(lease)));
                 }
                 Timer::ExpireResults(lease) => self.context.leases.expire_results(lease),

@@ -46,9 +46,14 @@ impl LogState {
         self.context.has_feature_level(3).then_some(self.context.clock.now_ms)
     }
 
-    pub(super) fn open_lease(&mut self, client: &str, secret: Option<LeaseSecret>) -> Output {
+    pub(super) fn open_lease(
+        &mut self,
+        client: &str,
+        secret: Option<LeaseSecret>,
+        retry_timeout: Duration,
+    ) -> Output {
         let renewal_ms = self.get_new_renewal_ms();
-        Output::Lease(self.context.leases.open_lease(client, secret, renewal_ms))
+        Output::Lease(self.context.leases.open_lease(client, secret, renewal_ms, retry_timeout))
     }
 
     fn get_max_settled_ranges(&self) -> usize {

@@ -61,6 +61,7 @@ impl LogState {
         });
         LogGroupStatus {
             group: self.group,
+            feature_level: self.context.feature_level,
             file_count: self.file_count,
             lease_count: self.context.leases.active_count,
             pin_count: self.context.totals.pin_count,

@@ -73,9 +73,11 @@ impl Harness {
 
     /// Opens the lease that later requests use.
     pub fn open_lease(&mut self) -> LeaseId {
-        let Ok(Output::Lease(lease)) =
-            self.apply(Command::OpenLease { client: "test".into(), secret: None })
-        else {
+        let Ok(Output::Lease(lease)) = self.apply(Command::OpenLease {
+            client: "test".into(),
+            secret: None,
+            retry_timeout: Duration::ZERO,
+        }) else {
             unreachable!()
         };
         self.lease = lease;

@@ -1,5 +1,7 @@
 //! Exactly-once requests (I2), piece states (I6) and tombstones.
 
+use std::time::Duration;
+
 use piecelog_history::{Command, HistoryOptions, LogState, Output};
 use piecelog_proto::log::{Change, Commit, LeaseHandle, LeaseSecret};
 use piecelog_proto::reclamation::{GetPieceStates, ListDeadPieces, PieceState};
@@ -52,6 +54,25 @@ fn results_outlive_an_ended_lease_for_the_result_retention() {
     assert_eq!(harness.get_piece_state((harness.lease, Sequence(0))), PieceState::Live);
     assert_eq!(harness.get_piece_state((harness.lease, Sequence(2))), PieceState::Dead);
     assert_eq!(harness.state.get_maintenance_delay(), None);
+}
+
+#[test]
+fn results_outlive_an_ended_lease_for_the_retry_timeout_of_its_client_up_to_a_day() {
+    for (timeout_minutes, expected_minutes) in [(1, 15), (120, 120), (1_000_000, 24 * 60)] {
+        let mut harness = Harness::default();
+        let (client, retry_timeout) = (String::new(), Duration::from_mins(timeout_minutes));
+        let output = harness.apply(Command::OpenLease { client, secret: None, retry_timeout });
+        let Ok(Output::Lease(lease)) = output else { panic!("{output:?}") };
+        harness.lease = lease;
+        let commit = Command::Commit(create_append(&mut harness));
+        let result = harness.apply(commit.clone());
+        harness.end_lease(lease);
+        harness.advance_clock(1);
+        harness.advance_clock(expected_minutes * 60_000 - 1);
+        assert_eq!(harness.apply(commit.clone()), result);
+        harness.advance_clock(1);
+        assert_eq!(harness.apply(commit), Err(RpcError::ResultExpired));
+    }
 }
 
 #[test]
@@ -176,7 +197,11 @@ fn too_many_settled_ranges_end_the_lease() {
 fn secret_of_a_lease_survives_a_snapshot() {
     let mut harness = Harness::default();
     let secret = LeaseSecret([1; 8]);
-    let output = harness.apply(Command::OpenLease { client: "test".into(), secret: Some(secret) });
+    let output = harness.apply(Command::OpenLease {
+        client: "test".into(),
+        secret: Some(secret),
+        retry_timeout: Duration::ZERO,
+    });
     let Ok(Output::Lease(id)) = output else { unreachable!() };
     let mut state = LogState::new(GROUP, HistoryOptions::default());
     harness.state.create_snapshot().for_each(|chunk| state.restore_chunk(&chunk).unwrap());

@@ -90,7 +90,12 @@ fn run_cluster(node_count: usize, scenario: impl AsyncFnOnce(&Cluster)) {
 impl Cluster {
     async fn measure_call(&self) -> Duration {
         let start_time = Instant::now();
-        let request = OpenLease { group: GROUP, client: Default::default(), secret: None };
+        let request = OpenLease {
+            group: GROUP,
+            client: Default::default(),
+            secret: None,
+            retry_timeout: Duration::ZERO,
+        };
         self.client.call_group(GROUP, &request, get_deadline()).await.unwrap();
         start_time.elapsed()
     }
@@ -176,7 +181,12 @@ fn a_node_is_silent_only_while_it_answers_no_keepalive() {
         let check_silence =
             || pool.probe_connection(&endpoint.address, timeout) == ConnectionState::Silent;
         let check_silence_after_request = async || {
-            let request = OpenLease { group: GROUP, client: Default::default(), secret: None };
+            let request = OpenLease {
+                group: GROUP,
+                client: Default::default(),
+                secret: None,
+                retry_timeout: Duration::ZERO,
+            };
             let _call = pool.call(&endpoint, &request, get_deadline());
             sleep(timeout).await;
             assert!(!check_silence());
@@ -198,8 +208,15 @@ fn a_held_call_fails_soon_after_its_node_has_lost_power() {
             (cluster.client.pool(), cluster.client.get_endpoint(get_node_id(0)).unwrap());
         let response_delay = Duration::from_secs(60);
         cluster.group.lock().response_delay = response_delay;
-        let (request, start_time) =
-            (OpenLease { group: GROUP, client: Default::default(), secret: None }, Instant::now());
+        let (request, start_time) = (
+            OpenLease {
+                group: GROUP,
+                client: Default::default(),
+                secret: None,
+                retry_timeout: Duration::ZERO,
+            },
+            Instant::now(),
+        );
         let call = pool.call(&endpoint, &request, start_time + response_delay);
         // The node answers a keepalive meanwhile.
         sleep(Duration::from_secs(5)).await;

@@ -1,6 +1,7 @@
 //! Calls to a mock leader through relays on loopback sockets.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use piecelog_proto::cluster::{ClusterMap, Endpoint};
@@ -65,6 +66,7 @@ async fn concurrent_requests_arrive_once_and_receive_their_own_responses() {
         group: GroupId(number),
         client: Default::default(),
         secret: None,
+        retry_timeout: Duration::ZERO,
     });
     let calls = requests.map(|request| call_through_relay(&fixture.client, request));
     let leases = futures::future::try_join_all(calls).await.unwrap();
@@ -113,7 +115,12 @@ async fn only_an_attempt_that_the_leader_never_received_is_refused() {
 #[tokio::test]
 async fn a_group_call_continues_directly_when_no_relay_works() {
     let Fixture { leader: _leader, relay, client, sender_roles } = start_fixture().await;
-    let request = OpenLease { group: GROUP, client: Default::default(), secret: None };
+    let request = OpenLease {
+        group: GROUP,
+        client: Default::default(),
+        secret: None,
+        retry_timeout: Duration::ZERO,
+    };
     client.call_group(GROUP, &request, get_deadline()).await.unwrap();
     drop(relay);
     client.call_group(GROUP, &request, get_deadline()).await.unwrap();

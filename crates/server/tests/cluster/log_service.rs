@@ -35,7 +35,12 @@ pub async fn call_log<R: Request>(
 }
 
 pub async fn open_lease(client: &Client, file: &File) -> LeaseId {
-    let request = OpenLease { group: file.key().group, client: "test".into(), secret: None };
+    let request = OpenLease {
+        group: file.key().group,
+        client: "test".into(),
+        secret: None,
+        retry_timeout: Duration::ZERO,
+    };
     call_log(client, file, &request).await.unwrap()
 }
 
@@ -103,6 +108,7 @@ fn only_the_holder_uses_renews_or_closes_a_lease() {
             group: key.group,
             client: "test".into(),
             secret: Some(LeaseSecret([1; 8])),
+            retry_timeout: Duration::ZERO,
         };
         let silent_lease = call_log(client, &file, &request).await.unwrap();
         sleep(MOST_OF_LEASE_TIMEOUT).await;

@@ -10,6 +10,7 @@ mod detours;
 mod diverged_replicas;
 mod failed_reads;
 mod fixture;
+mod format_versions;
 mod formation;
 mod former_members;
 mod hung_disks;

@@ -1,5 +1,7 @@
 //! Checks the bytes of stored shards, and uploads pieces that lack shards.
 
+use std::time::Duration;
+
 use anyhow::{Context, Result, ensure};
 use futures::future::try_join_all;
 use piecelog_erasure::{ShardData, encode_piece, rebuild_shard};
@@ -124,7 +126,12 @@ impl Inspector {
     }
 
     async fn open_lease(&self) -> Result<LeaseId> {
-        let request = OpenLease { group: LOG_GROUP, client: String::new(), secret: None };
+        let request = OpenLease {
+            group: LOG_GROUP,
+            client: String::new(),
+            secret: None,
+            retry_timeout: Duration::ZERO,
+        };
         let deadline = Instant::now() + CONVERGENCE_TIMEOUT;
         Ok(self.client.router().call_group(LOG_GROUP, &request, deadline).await?)
     }
