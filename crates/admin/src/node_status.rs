@@ -96,23 +96,25 @@ impl NodeStatus {
         let endpoint = Endpoint { node: Some(self.id), address: self.address.as_str().into() };
         let deadline = Instant::now() + NODE_TIMEOUT.min(client.options().timeout);
         if self.roles.storage {
-            let storage = router.call_node(&endpoint, &GetStorageStatus, deadline).await?;
+            let storage = router.call_node(&endpoint, &GetStorageStatus {}, deadline).await?;
             self.awaited_nodes.extend(&storage.awaited_nodes);
             self.storage = Some(storage);
-            self.shard_bytes = router.call_node(&endpoint, &GetShardBytes, deadline).await?;
+            self.shard_bytes = router.call_node(&endpoint, &GetShardBytes {}, deadline).await?;
         }
-        let disks = router.call_node(&endpoint, &ListDisks, deadline).await.unwrap_or_default();
+        let disks = router.call_node(&endpoint, &ListDisks {}, deadline).await.unwrap_or_default();
         self.disks.clone_from(&disks);
         self.failed_disks =
             disks.into_iter().filter_map(|disk| Some((disk.directory, disk.failure?))).collect();
         if self.roles.log {
-            self.replicas = router.call_node(&endpoint, &GetReplicaStatus, deadline).await?;
+            self.replicas = router.call_node(&endpoint, &GetReplicaStatus {}, deadline).await?;
             self.awaited_nodes
                 .extend(self.replicas.iter().flat_map(|replica| &replica.awaited_nodes));
-            self.logs = router.call_node(&endpoint, &GetLogStatus, deadline).await?;
-            self.log_disk_fault =
-                router.call_node(&endpoint, &GetLogDiskFault, deadline).await.unwrap_or_default();
-            let methods = router.call_node(&endpoint, &GetRequestStatistics, deadline).await?;
+            self.logs = router.call_node(&endpoint, &GetLogStatus {}, deadline).await?;
+            self.log_disk_fault = router
+                .call_node(&endpoint, &GetLogDiskFault {}, deadline)
+                .await
+                .unwrap_or_default();
+            let methods = router.call_node(&endpoint, &GetRequestStatistics {}, deadline).await?;
             for method in methods {
                 if method.method == CommitRequest::METHOD {
                     self.commits.add_sample(&method.sample);

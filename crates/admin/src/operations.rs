@@ -76,7 +76,7 @@ pub async fn change_node(client: &Client, node: NodeId, change: NodeChange) -> R
 
 /// Lets the storage groups of `node` stop waiting for its absent disks, and returns their directories.
 pub async fn declare_disks_lost(client: &Client, node: NodeId) -> Result<Vec<String>> {
-    let call = client.router().call_member(node, &DeclareDisksLost, client.options().timeout);
+    let call = client.router().call_member(node, &DeclareDisksLost {}, client.options().timeout);
     call.await.map_err(|error| match error {
         RpcError::Failed(error) => error,
         _ => {
@@ -150,7 +150,7 @@ pub async fn create_token(
 }
 
 pub async fn list_tokens(client: &Client) -> Result<Vec<TokenInfo>> {
-    Ok(client.router().call_group(GroupId::ROOT, &ListTokens, compute_deadline(client)).await?)
+    Ok(client.router().call_group(GroupId::ROOT, &ListTokens {}, compute_deadline(client)).await?)
 }
 
 pub async fn revoke_token(client: &Client, name: String) -> Result<()> {

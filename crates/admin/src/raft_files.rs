@@ -31,7 +31,7 @@ pub async fn verify_raft_files(client: &Client) -> RaftFileReport {
         let deadline =
             Instant::now() + if has_log_role { timeout } else { timeout.min(IDENTITY_TIMEOUT) };
         let call =
-            async move { router.call_node(&endpoint?, &VerifyRaftFiles, deadline).await.ok() };
+            async move { router.call_node(&endpoint?, &VerifyRaftFiles {}, deadline).await.ok() };
         calls.push(async move { (name, has_log_role, call.await) });
     }
     let mut report = RaftFileReport::default();

@@ -200,7 +200,7 @@ impl Coordinator {
                 storage_nodes.filter_map(|(&id, _)| map.get_endpoint(id)).collect();
             let calls = endpoints
                 .iter()
-                .map(|endpoint| router.pool().call(endpoint, &GetStorageStatus, deadline));
+                .map(|endpoint| router.pool().call(endpoint, &GetStorageStatus {}, deadline));
             for (endpoint, result) in endpoints.iter().zip(join_all(calls).await) {
                 usage_by_node
                     .extend(result.ok().map(|status| (endpoint.clone(), status.used_bytes)));

@@ -231,7 +231,7 @@ impl Client {
         let (router, environment) = (self.router(), &self.session.environment);
         let deadline = self.session.compute_deadline();
         let known_result_count =
-            router.call_group(GroupId::ROOT, &GetResultCount, deadline).await?;
+            router.call_group(GroupId::ROOT, &GetResultCount {}, deadline).await?;
         let [high, low] = [(); 2].map(|()| u128::from(environment.generate_random()));
         let request_id = high << 64 | low;
         let request = ChangeNamespace { request_id, known_result_count, change, options, leases };

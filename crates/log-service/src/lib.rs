@@ -54,7 +54,7 @@ impl LogService {
     }
 
     pub fn register(self: &Arc<Self>, router: &mut Router) {
-        router.add_handler(self, |service, GetLogStatus, _, responder| {
+        router.add_handler(self, |service, GetLogStatus {}, _, responder| {
             responder.respond(Ok(service.list_statuses()));
         });
         let mut routes = GroupRoutes { service: self, router };

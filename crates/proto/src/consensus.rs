@@ -13,7 +13,7 @@ define_methods! {
 /// Reads the identity of the recipient and, with the log role, its write-ahead log and snapshots.
 /// Returns the paths of the damaged files, which the recipient then replaces.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct VerifyRaftFiles;
+pub struct VerifyRaftFiles {}
 
 /// Has the replicas of each group that the recipient leads compare their current states, and then
 /// answers like [`GetReplicaStatus`].
@@ -22,7 +22,7 @@ pub struct CompareReplicas {}
 
 /// Returns the status of each replica on the recipient, which must have the log role.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct GetReplicaStatus;
+pub struct GetReplicaStatus {}
 
 /// One node's view of a Raft group.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

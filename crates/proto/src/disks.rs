@@ -12,10 +12,10 @@ define_methods! {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct ListDisks;
+pub struct ListDisks {}
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct GetLogDiskFault;
+pub struct GetLogDiskFault {}
 
 /// A fault of the disk with the Raft logs, during which the node keeps running.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

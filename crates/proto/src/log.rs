@@ -291,7 +291,7 @@ pub struct DeleteHistories {
 
 /// Describes every log replica on the recipient.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct GetLogStatus;
+pub struct GetLogStatus {}
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct LogGroupStatus {

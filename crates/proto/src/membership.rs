@@ -118,7 +118,7 @@ pub struct CreateToken {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct ListTokens;
+pub struct ListTokens {}
 
 /// Makes every node refuse the tokens called `name`, also on open connections.
 #[derive(Clone, Debug, Serialize, Deserialize)]

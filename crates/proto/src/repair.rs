@@ -212,4 +212,4 @@ pub enum CopyStatus {
 
 /// Estimates how many of the recipient's `StorageStatus::piece_bytes` belong to shards.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct GetShardBytes;
+pub struct GetShardBytes {}

@@ -20,7 +20,7 @@ pub fn get_bucket_bound(index: usize) -> Option<Duration> {
 
 /// Describes every method that the recipient serves.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct GetRequestStatistics;
+pub struct GetRequestStatistics {}
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct MethodStatistics {

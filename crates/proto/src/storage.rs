@@ -108,10 +108,10 @@ pub enum FragmentStatus {
 
 /// States that the absent disks of the recipient will not return, and returns their directories.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct DeclareDisksLost;
+pub struct DeclareDisksLost {}
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct GetStorageStatus;
+pub struct GetStorageStatus {}
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct StorageStatus {

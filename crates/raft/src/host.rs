@@ -125,10 +125,10 @@ impl RaftHost {
         router.add_handler(context, |context, envelope: Envelope, _, _| {
             context.deliver_envelope(envelope);
         });
-        router.add_handler(context, move |context, GetNodeIdentity, _, responder| {
+        router.add_handler(context, move |context, GetNodeIdentity {}, _, responder| {
             responder.respond(Ok((context.node, node_name.clone())));
         });
-        router.add_handler(context, |context, GetReplicaStatus, _, responder| {
+        router.add_handler(context, |context, GetReplicaStatus {}, _, responder| {
             responder.respond(Ok(context.list_replica_statuses()));
         });
         router.add_async_handler(context, HostContext::serve_snapshot_frame);

@@ -79,7 +79,7 @@ pub(crate) struct FetchSnapshotFrame {
 
 /// Asks for the ID and the name of the node that serves an address.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct GetNodeIdentity;
+pub(crate) struct GetNodeIdentity {}
 
 /// Asks for the current state of the recipient's replica of `group`.
 #[derive(Serialize, Deserialize)]

@@ -35,7 +35,7 @@ async fn find_successor(host: &HostContext, node: NodeId) -> Option<NodeId> {
     let info = map.nodes.get(&node)?;
     let endpoint = Endpoint { node: None, address: info.address.clone() };
     let deadline = Instant::now() + host.options.recovery_timeout;
-    let call = host.cluster_router.pool().call(&endpoint, &GetNodeIdentity, deadline);
+    let call = host.cluster_router.pool().call(&endpoint, &GetNodeIdentity {}, deadline);
     let (responder, name) = call.await.ok()?;
     // Another name proves nothing: `node` may have moved with its disk.
     (responder != node && name == info.name).then_some(responder)

@@ -58,7 +58,7 @@ async fn fetch_report(
 ) -> Result<Report, RpcError> {
     let endpoint = host.cluster_router.get_endpoint(peer).ok_or(RpcError::StaleMap)?;
     let (pool, deadline) = (host.cluster_router.pool(), Instant::now() + CALL_TIMEOUT);
-    let statuses = pool.call(&endpoint, &GetReplicaStatus, deadline).await?;
+    let statuses = pool.call(&endpoint, &GetReplicaStatus {}, deadline).await?;
     if statuses.iter().all(|status| status.group != group || status.last_index == 0) {
         return Ok(Report::default());
     }

@@ -320,7 +320,7 @@ mod tests {
         let endpoint = Endpoint { node: None, address: "0".into() };
         let call = pool.call_with_payload(
             &endpoint,
-            &GetStorageStatus,
+            &GetStorageStatus {},
             Payload::default(),
             Instant::now(),
         );

@@ -312,7 +312,7 @@ async fn fetch_replica_status(
     group: GroupId,
 ) -> Result<ReplicaStatus, RpcError> {
     let endpoint = context.cluster_router.get_endpoint(node).ok_or(RpcError::StaleMap)?;
-    Ok(select_status(context.call_node(&endpoint, &GetReplicaStatus).await?, group))
+    Ok(select_status(context.call_node(&endpoint, &GetReplicaStatus {}).await?, group))
 }
 
 fn select_status(statuses: Vec<ReplicaStatus>, group: GroupId) -> ReplicaStatus {

@@ -144,20 +144,20 @@ impl Services {
 
     pub(crate) fn create_router(self: &Arc<Self>) -> Router {
         let mut router = Router::new(self.context.environment.clone());
-        router.add_handler(self, |services, ListDisks, _, responder| {
+        router.add_handler(self, |services, ListDisks {}, _, responder| {
             responder.respond(Ok(services.list_disks()))
         });
-        router.add_handler(self, |services, GetLogDiskFault, _, responder| {
+        router.add_handler(self, |services, GetLogDiskFault {}, _, responder| {
             responder.respond(Ok(services.get_log_disk_fault()))
         });
         router.add_handler(
             &router.statistics().clone(),
-            |statistics, GetRequestStatistics, _, responder| {
+            |statistics, GetRequestStatistics {}, _, responder| {
                 responder.respond(Ok(statistics.list_methods()));
             },
         );
         piecelog_rpc::register_relay(&mut router, &self.context.cluster_router);
-        router.add_async_handler(self, |services, VerifyRaftFiles| async move {
+        router.add_async_handler(self, |services, VerifyRaftFiles {}| async move {
             let mut paths = Vec::from_iter(services.identity_scrubber.verify_identity().await);
             if let Some(replicas) = &services.replicas {
                 paths.extend(replicas.host.verify_files().await);

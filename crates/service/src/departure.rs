@@ -80,7 +80,7 @@ async fn wait_for_handover(
     on_progress: &impl Fn(DepartureProgress),
 ) {
     loop {
-        match router.call_member(node, &GetStorageStatus, CALL_TIMEOUT).await {
+        match router.call_member(node, &GetStorageStatus {}, CALL_TIMEOUT).await {
             Ok(status) if status.piece_count == 0 => return,
             Ok(status) => {
                 on_progress(DepartureProgress::HandingOver { part_count: status.piece_count })

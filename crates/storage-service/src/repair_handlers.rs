@@ -21,7 +21,7 @@ use super::verification::verify_parts;
 
 pub fn register_handlers(node: &Arc<StorageNode>, router: &mut Router) {
     add_payload_handler(router, node, serve_stored_parts);
-    router.add_async_handler(node, async |node, DeclareDisksLost| {
+    router.add_async_handler(node, async |node, DeclareDisksLost {}| {
         Ok(declare_disks_lost(&node).await)
     });
     router.add_async_handler(node, verify_parts);
@@ -35,10 +35,10 @@ pub fn register_handlers(node: &Arc<StorageNode>, router: &mut Router) {
     router.add_handler(node, |node, request: OfferPieces, _, responder| {
         responder.respond(Ok(receive_offer(node, request)));
     });
-    router.add_handler(node, |node, GetShardBytes, _, responder| {
+    router.add_handler(node, |node, GetShardBytes {}, _, responder| {
         responder.respond(Ok(estimate_shard_bytes(node)));
     });
-    router.add_handler(node, |node, GetStorageStatus, _, responder| {
+    router.add_handler(node, |node, GetStorageStatus {}, _, responder| {
         responder.respond(Ok(get_status(node)));
     });
     router.add_handler(node, |node, request: ListRecentPieces, _, responder| {

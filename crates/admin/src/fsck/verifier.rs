@@ -211,7 +211,7 @@ impl Verifier {
     }
 
     pub async fn is_node_full(&self, node: NodeId) -> bool {
-        self.call_reachable_node(node, &GetStorageStatus)
+        self.call_reachable_node(node, &GetStorageStatus {})
             .await
             .is_some_and(|status| status.is_full())
     }

@@ -13,7 +13,7 @@ pub const MAX_CHANGE_LEASES: usize = 2048;
 
 /// Returns the number of [`ChangeNamespace`] requests that have had a result so far.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct GetResultCount;
+pub struct GetResultCount {}
 
 /// Applies `change` at most once, and returns the inode that it created, moved, changed or removed.
 #[derive(Clone, Debug, Serialize, Deserialize)]

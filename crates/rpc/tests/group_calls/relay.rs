@@ -93,7 +93,7 @@ async fn a_relay_checks_the_role_of_the_client() {
 
 #[tokio::test]
 async fn a_relay_checks_the_role_for_requests_that_it_does_not_batch() {
-    let error = call_through_relay(&start_fixture().await.client, ListTokens).await.unwrap_err();
+    let error = call_through_relay(&start_fixture().await.client, ListTokens {}).await.unwrap_err();
     let expected = "ListTokens requires the role admin, but the token has the role reader";
     assert_eq!(error.to_string(), expected);
 }

@@ -60,7 +60,13 @@ async fn check_operation_durations(file: &File) {
 async fn count_stored_bytes(cluster: &TestCluster, client: &Client) -> u64 {
     let endpoint = cluster.get_map().get_endpoint(cluster.get_node_id(LOG_NODE_COUNT)).unwrap();
     let deadline = Instant::now() + client.options().timeout;
-    client.router().pool().call(&endpoint, &GetStorageStatus, deadline).await.unwrap().piece_bytes
+    client
+        .router()
+        .pool()
+        .call(&endpoint, &GetStorageStatus {}, deadline)
+        .await
+        .unwrap()
+        .piece_bytes
 }
 
 fn block_log_responses(cluster: &TestCluster, is_blocked: bool) {

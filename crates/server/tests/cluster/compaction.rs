@@ -82,7 +82,7 @@ impl ModeledFile {
 pub async fn get_storage_status(cluster: &TestCluster, client: &Client) -> StorageStatus {
     let endpoint = cluster.get_map().get_endpoint(cluster.get_node_id(0)).unwrap();
     let deadline = Instant::now() + IDLE_TIME;
-    client.router().pool().call(&endpoint, &GetStorageStatus, deadline).await.unwrap()
+    client.router().pool().call(&endpoint, &GetStorageStatus {}, deadline).await.unwrap()
 }
 
 async fn assert_stored_at_most(cluster: &TestCluster, client: &Client, max_bytes: u64) {

@@ -191,7 +191,7 @@ impl TestCluster {
     pub async fn list_replicas(&self, client: &Client, index: usize) -> Vec<ReplicaStatus> {
         let endpoint = self.get_map().get_endpoint(self.get_node_id(index)).unwrap();
         let pool = client.router().pool();
-        pool.call(&endpoint, &GetReplicaStatus, Instant::now() + TIMEOUT).await.unwrap()
+        pool.call(&endpoint, &GetReplicaStatus {}, Instant::now() + TIMEOUT).await.unwrap()
     }
 
     pub async fn wait_until_ready(&self) {

@@ -371,7 +371,7 @@ async fn fetch_storage_status(
 ) -> StorageStatus {
     let endpoint = cluster.get_map().get_endpoint(cluster.get_node_id(index)).unwrap();
     let deadline = Instant::now() + DETECTION_TIME;
-    client.router().pool().call(&endpoint, &GetStorageStatus, deadline).await.unwrap()
+    client.router().pool().call(&endpoint, &GetStorageStatus {}, deadline).await.unwrap()
 }
 
 fn drain_without_second_disks(old_count: usize, new_count: usize) {
@@ -629,7 +629,7 @@ fn a_waiting_removal_verifies_a_corrupt_part_ever_more_rarely() {
         let endpoint = cluster.get_map().get_endpoint(cluster.get_node_id(4)).unwrap();
         let count_verifications = async || {
             let deadline = Instant::now() + DETECTION_TIME;
-            let call = client.router().pool().call(&endpoint, &GetRequestStatistics, deadline);
+            let call = client.router().pool().call(&endpoint, &GetRequestStatistics {}, deadline);
             let methods = call.await.unwrap();
             methods.iter().find(|method| method.name == "VerifyParts").unwrap().request_count
         };

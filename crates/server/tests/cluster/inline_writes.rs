@@ -35,7 +35,7 @@ async fn add_records(file: &File, expected: &mut Vec<u8>, count: usize) {
 async fn fetch_status(cluster: &TestCluster, client: &Client, index: usize) -> StorageStatus {
     let endpoint = cluster.get_map().get_endpoint(cluster.get_node_id(index)).unwrap();
     let deadline = Instant::now() + Duration::from_secs(10);
-    client.router().pool().call(&endpoint, &GetStorageStatus, deadline).await.unwrap()
+    client.router().pool().call(&endpoint, &GetStorageStatus {}, deadline).await.unwrap()
 }
 
 #[test]

@@ -350,7 +350,7 @@ fn the_deletion_of_many_blocks_takes_few_round_trips() {
         let endpoint = router.get_endpoint(cluster.get_node_id(0)).unwrap();
         wait_until_resolved(async || {
             let deadline = Instant::now() + Duration::from_secs(5);
-            let statuses = router.pool().call(&endpoint, &GetLogStatus, deadline).await.unwrap();
+            let statuses = router.pool().call(&endpoint, &GetLogStatus {}, deadline).await.unwrap();
             let status = statuses.into_iter().find(|status| status.group == group).unwrap();
             (status.live_piece_count > 0).then(|| format!("{status:?}"))
         })

@@ -18,7 +18,7 @@ pub async fn wait_for_history_count(cluster: &TestCluster, client: &Client, expe
     let endpoint = cluster.get_map().get_endpoint(cluster.get_node_id(0)).unwrap();
     wait_until_resolved(async || {
         let deadline = Instant::now() + Duration::from_secs(5);
-        let groups = client.router().pool().call(&endpoint, &GetLogStatus, deadline).await;
+        let groups = client.router().pool().call(&endpoint, &GetLogStatus {}, deadline).await;
         let count = groups.map(|groups| groups.iter().map(|group| group.file_count).sum::<u64>());
         (count != Ok(expected)).then(|| format!("the number of histories is {count:?}"))
     })

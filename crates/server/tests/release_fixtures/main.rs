@@ -22,6 +22,7 @@ use async_trait::async_trait;
 use parking_lot::Mutex;
 use piecelog_client::{Client, ClientOptions, ErrorKind, Version, VersionSelector, load_config};
 use piecelog_proto::FORMAT_VERSION;
+use piecelog_proto::namespace::Owner;
 use piecelog_rpc::Secret;
 use piecelog_runtime::{Environment, Listener, Network, Stream};
 use piecelog_server::{Node, NodeConfig, NodeOptions};
@@ -38,9 +39,18 @@ const TIMEOUT: Duration = Duration::from_secs(120);
 #[serde(default)]
 struct Manifest {
     versions: Vec<ExpectedVersion>,
+    owners: Vec<ExpectedOwner>,
     tokens: Vec<ExpectedToken>,
     settings: Vec<ExpectedSettings>,
     change_times_ns: BTreeMap<PathBuf, i64>,
+}
+
+#[derive(Clone, Deserialize)]
+struct ExpectedOwner {
+    path: String,
+    #[serde(flatten)]
+    owner: Owner,
+    mode: u16,
 }
 
 #[derive(Clone, Deserialize)]

@@ -6,14 +6,17 @@ use std::time::Duration;
 
 use piecelog_admin::{collect_cluster_status, list_tokens, verify_path};
 use piecelog_client::{Client, ErrorKind};
-use piecelog_proto::FORMAT_VERSION;
+use piecelog_proto::log::DeleteHistories;
+use piecelog_proto::statistics::GetRequestStatistics;
+use piecelog_proto::{FORMAT_VERSION, Request};
 use piecelog_sim_platform::DiskImage;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::added_fields::ADDED_FIELD_COUNT;
 use crate::simulated_cluster::{Archive, Cluster, LOG_NODE_COUNT, NODE_COUNT};
 use crate::{Manifest, append_to_files, verify_metadata, verify_versions};
 
+const LAST_RELEASE: &str = "97b0e16";
 const ALL_NODES: Range<usize> = 0..NODE_COUNT;
 const STORAGE_NODES: Range<usize> = LOG_NODE_COUNT..NODE_COUNT;
 
@@ -21,6 +24,10 @@ const STORAGE_NODES: Range<usize> = LOG_NODE_COUNT..NODE_COUNT;
 async fn verify_cluster(cluster: &Cluster<'_>, manifest: &Manifest) -> Client {
     let client = cluster.connect_client().await;
     verify_versions(&client, manifest).await;
+    for expected in &manifest.owners {
+        let inode = client.lookup_entry(&expected.path, false).await.unwrap();
+        assert_eq!((inode.owner, inode.mode), (Some(expected.owner), expected.mode));
+    }
     let settings = piecelog_admin::fetch_settings(&client).await.unwrap();
     assert_eq!(client.router().get_map().format_version, FORMAT_VERSION);
     assert_eq!(settings.max_index_bytes, manifest.settings[0].max_index_bytes);
@@ -47,7 +54,7 @@ async fn verify_redundancy(cluster: &Cluster<'_>, client: &Client) {
 
 #[test]
 fn a_killed_cluster_keeps_its_state_and_rewrites_no_piece() {
-    let archive = Archive::load();
+    let archive = Archive::load(LAST_RELEASE);
     archive.run_simulation(1, async |cluster| {
         cluster.start_nodes(ALL_NODES).await;
         let client = verify_cluster(cluster, &archive.manifest).await;
@@ -68,7 +75,7 @@ fn a_killed_cluster_keeps_its_state_and_rewrites_no_piece() {
 
 #[test]
 fn members_with_disks_of_format_3_return_after_days() {
-    let archive = Archive::load();
+    let archive = Archive::load(LAST_RELEASE);
     archive.run_simulation(1, async |cluster| {
         // The others soon replace the log that the absent member lacks with snapshots.
         let options = &mut cluster.options.raft;
@@ -94,7 +101,7 @@ fn members_with_disks_of_format_3_return_after_days() {
 
 #[test]
 fn empty_members_catch_up_from_snapshots_and_entries_of_format_3() {
-    let archive = Archive::load();
+    let archive = Archive::load(LAST_RELEASE);
     archive.run_simulation(1, async |cluster| {
         // At the end, no replica remains that has read the archive from its own disk.
         for index in 0..LOG_NODE_COUNT {
@@ -109,10 +116,35 @@ fn empty_members_catch_up_from_snapshots_and_entries_of_format_3() {
     });
 }
 
+/// A recovery below format 3 could revive a removed file, which then blocked the removal of nodes.
+#[test]
+fn the_migration_from_format_2_repeats_the_deletions_of_files_once() {
+    let archive = Archive::load("format-2");
+    archive.run_simulation(1, async |cluster| {
+        for is_first_start in [true, false] {
+            cluster.start_nodes(ALL_NODES).await;
+            sleep(Duration::from_secs(30)).await;
+            let (client, mut deletion_count) = (cluster.connect_client().await, 0);
+            verify_versions(&client, &archive.manifest).await;
+            let (router, deadline) = (client.router(), Instant::now() + Duration::from_secs(30));
+            for endpoint in router.get_map().nodes.keys().flat_map(|&id| router.get_endpoint(id)) {
+                let methods = router.call_node(&endpoint, &GetRequestStatistics {}, deadline).await;
+                let method = methods
+                    .unwrap()
+                    .into_iter()
+                    .find(|method| method.method == DeleteHistories::METHOD);
+                deletion_count += method.map_or(0, |method| method.request_count);
+            }
+            assert_eq!(deletion_count > 0, is_first_start, "{deletion_count} deletions");
+            cluster.cut_power(ALL_NODES);
+        }
+    });
+}
+
 /// Cuts the power of all machines before each disk operation of one node, from its start until its
 /// cluster serves. The tests divide the operations among themselves by their remainder modulo 4.
 fn check_power_losses(node_index: usize, remainder: u64) {
-    let archive = Archive::load();
+    let archive = Archive::load(LAST_RELEASE);
     for operation_count in (1 + remainder..).step_by(4) {
         let is_migrated = archive.run_simulation(operation_count, async |cluster| {
             let disk = cluster.machines[node_index].disk().clone();
@@ -159,7 +191,7 @@ define_power_loss_tests! {
 
 #[test]
 fn a_release_with_added_fields_is_installed_node_by_node() {
-    let archive = Archive::load();
+    let archive = Archive::load(LAST_RELEASE);
     archive.run_simulation(1, async |cluster| {
         cluster.start_nodes(ALL_NODES).await;
         let (old_client, mut manifest) = (cluster.connect_client().await, archive.manifest.clone());

@@ -1,4 +1,4 @@
-//! A simulated cluster whose disks hold the archive of the last release of format 3.
+//! A simulated cluster whose disks hold the archive of a release.
 
 use std::collections::BTreeMap;
 use std::path::Path;
@@ -13,13 +13,14 @@ use piecelog_runtime::{Environment, Listener, Network, Stream};
 use piecelog_server::{Node, NodeConfig, NodeError, NodeOptions};
 use piecelog_sim_platform::{DeviceImage, Machine, Simulation};
 use tracing_subscriber::EnvFilter;
+use walkdir::WalkDir;
 
 use crate::added_fields::add_fields_in_transit;
 use crate::{ARCHIVE_DIRECTORY, Manifest, extract_archive, load_manifest, wait_until_ready};
 
 pub const NODE_COUNT: usize = 9;
-/// The nodes 0 to 2 have the log role, and the others the storage role. The first and the last were
-/// killed before the last changes.
+/// The nodes 0 to 2 have the log role, and the others the storage role. In the last archive of format 3,
+/// the first and the last node were killed before the last changes.
 pub const LOG_NODE_COUNT: usize = 3;
 
 pub struct Archive {
@@ -30,18 +31,23 @@ pub struct Archive {
 }
 
 impl Archive {
-    pub fn load() -> Self {
-        let directory = extract_archive(&Path::new(ARCHIVE_DIRECTORY).join("97b0e16.tar.xz"));
+    pub fn load(name: &str) -> Self {
+        let directory =
+            extract_archive(&Path::new(ARCHIVE_DIRECTORY).join(format!("{name}.tar.xz")));
         let (directory, mut configs, mut images) = (directory.path(), Vec::new(), Vec::new());
         let manifest = load_manifest(directory);
         for index in 0..NODE_COUNT {
             let text = fs::read_to_string(directory.join(format!("nodes/node-{index}.toml")));
             let config = NodeConfig::from_toml(&text.unwrap()).unwrap();
             let mut image = DeviceImage::default();
-            for (path, &change_time_ns) in &manifest.change_times_ns {
-                if let Ok(name) = path.strip_prefix(format!("data/node-{index}")) {
-                    let content = fs::read(directory.join(path)).unwrap();
-                    image.add_file(&Path::new("/data").join(name), content, change_time_ns);
+            let data_directory = directory.join(format!("data/node-{index}"));
+            for entry in WalkDir::new(&data_directory).into_iter().map(Result::unwrap) {
+                if entry.file_type().is_file() {
+                    let name = entry.path().strip_prefix(&data_directory).unwrap();
+                    let time =
+                        manifest.change_times_ns.get(entry.path().strip_prefix(directory).unwrap());
+                    let content = fs::read(entry.path()).unwrap();
+                    image.add_file(&Path::new("/data").join(name), content, *time.unwrap_or(&0));
                 }
             }
             let data_directories = vec!["/data".into()];
