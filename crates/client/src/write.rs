@@ -13,8 +13,10 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use piecelog_proto::limits::MAX_FILE_BYTES;
-use piecelog_proto::log::{Change, Commit, CommitRequest, CommitResult, RequestHeader};
-use piecelog_proto::{Result, Version, format_error};
+use piecelog_proto::log::{
+    Change, Commit, CommitRequest, CommitResult, LeaseHandle, RequestHeader,
+};
+use piecelog_proto::{GroupId, Result, Version, format_error};
 use tokio::time::Instant;
 
 use crate::lease::{Lease, LeaseError};
@@ -129,32 +131,36 @@ impl File {
     ) -> Result<CommitResult, LeaseError> {
         // Only a commit that requires locks can be declined, so no other copies its change.
         while !self.required_locks.is_empty() {
-            match self.try_send_commit(lease, change.clone(), None, deadline).await? {
+            let leases = self.list_other_leases(lease).await?;
+            let build_request = self.prepare_request(change.clone(), None, leases);
+            // The box keeps this rare request out of the future of every write.
+            match Box::pin(lease.send_request(deadline, build_request)).await?.0 {
                 Some(result) => return Ok(result),
                 None => self.required_locks.prepare_repetition(deadline).await?,
             }
         }
-        let result = self.try_send_commit(lease, change, None, deadline).await?;
+        let build_request = self.prepare_request(change, None, Vec::new());
+        let (result, _) = lease.send_request(deadline, build_request).await?;
         result.ok_or_else(|| format_error!(Unavailable, "the log group declined the commit").into())
     }
 
-    /// Returns `None` if the group has declined the commit.
-    async fn try_send_commit(
-        &self,
-        lease: &Arc<Lease>,
-        change: Change,
-        inline_data: Option<Bytes>,
-        deadline: Instant,
-    ) -> Result<Option<CommitResult>, LeaseError> {
-        // The commit itself proves that its own lease is active.
+    /// Returns the leases of the required locks. A commit itself proves that its `lease` is active.
+    async fn list_other_leases(&self, lease: &Lease) -> Result<Vec<(GroupId, LeaseHandle)>> {
+        if self.required_locks.is_empty() {
+            return Ok(Vec::new());
+        }
         let mut leases = self.required_locks.list_leases().await?;
         leases.retain(|&other| other != (lease.group, lease.get_handle()));
-        let build_request = |header| CommitRequest {
-            commit: self.build_commit(header, change),
-            inline_data,
-            leases,
-        };
-        Ok(lease.send_request(deadline, build_request).await?.0)
+        Ok(leases)
+    }
+
+    fn prepare_request(
+        &self,
+        change: Change,
+        inline_data: Option<Bytes>,
+        leases: Vec<(GroupId, LeaseHandle)>,
+    ) -> impl FnOnce(RequestHeader) -> CommitRequest {
+        |header| CommitRequest { commit: self.build_commit(header, change), inline_data, leases }
     }
 
     fn build_commit(&self, header: RequestHeader, change: Change) -> Commit {

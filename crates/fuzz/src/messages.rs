@@ -8,7 +8,7 @@ use piecelog_history::{Command, CommitInline, HistoryOptions, LogState};
 use piecelog_proto::cluster::RetentionPolicy;
 use piecelog_proto::limits::MAX_FILE_BYTES;
 use piecelog_proto::log::{CommitRequest, VersionSelector};
-use piecelog_proto::{ByteRange, FileKey, codec};
+use piecelog_proto::{ByteRange, FileKey, Request, codec};
 use piecelog_rpc::inspect_frame;
 use piecelog_runtime::Network;
 use tokio::io::AsyncWriteExt;
@@ -78,7 +78,7 @@ pub fn list_commands(recording: &Recording) -> Vec<Vec<u8>> {
 }
 
 fn decode_commit(body: &[u8]) -> Option<Command> {
-    let CommitRequest { commit, inline_data, .. } = codec::decode(body).ok()?;
+    let CommitRequest { commit, inline_data, .. } = CommitRequest::decode_body(body).ok()?;
     Some(match inline_data {
         Some(data) => Command::CommitInline(CommitInline { commit, data }),
         None => Command::Commit(commit),

@@ -6,7 +6,7 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
 use piecelog_history::{Command, CommitInline, Output};
-use piecelog_proto::log::{Commit, CommitRequest};
+use piecelog_proto::log::{Change, Commit, CommitRequest};
 use piecelog_proto::namespace::MAX_CHANGE_LEASES;
 use piecelog_proto::{FileId, RpcError, require};
 use piecelog_rpc::Responder;
@@ -35,8 +35,13 @@ impl Default for SteppedCommits {
 pub(super) fn handle_commit(
     group: Arc<LogGroup>,
     request: CommitRequest,
-    responder: Responder<CommitRequest>,
+    mut responder: Responder<CommitRequest>,
 ) {
+    if matches!(request.commit.change, Change::Restore { .. }) {
+        responder.set_revision_source(group.tag_revision.clone());
+    } else {
+        responder.set_revision(group.tag_revision.load(Relaxed));
+    }
     if request.leases.is_empty() {
         return submit_commit(group, request, responder);
     }

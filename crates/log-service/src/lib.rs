@@ -28,7 +28,7 @@ use std::sync::Arc;
 
 use parking_lot::RwLock;
 use piecelog_compactor::SchedulerOptions;
-use piecelog_proto::log::{GetLogStatus, LogGroupStatus};
+use piecelog_proto::log::{CommitRequest, GetLogStatus, LogGroupStatus};
 use piecelog_proto::{GroupId, Request, RpcError};
 use piecelog_raft::Replica;
 use piecelog_rpc::{Responder, Router};
@@ -111,7 +111,10 @@ impl GroupRoutes<'_> {
                     .and_then(|()| group.require_migration())
                 {
                     Ok(()) => {
-                        responder.set_revision_source(group.tag_revision.clone());
+                        // Commits are too frequent for this contended clone, and set their revision themselves.
+                        if R::METHOD != CommitRequest::METHOD {
+                            responder.set_revision_source(group.tag_revision.clone());
+                        }
                         handler(group, request, responder)
                     }
                     Err(error) => responder.respond(Err(error)),

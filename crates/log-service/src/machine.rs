@@ -5,10 +5,10 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use piecelog_history::{Command, HistoryOptions, IndexChanges, LogState, Output};
+use piecelog_history::{Command, CommitInline, HistoryOptions, IndexChanges, LogState, Output};
 use piecelog_legacy::{ValueKind, is_legacy_record};
-use piecelog_proto::codec::DecodeError;
 use piecelog_proto::codec::compression::{compress_chunk, decompress_chunk};
+use piecelog_proto::codec::{self, DecodeError, compact};
 use piecelog_proto::{GroupId, MIN_FORMAT_VERSION, RpcError};
 use piecelog_raft::{DigestJob, SnapshotChunks, StateMachine};
 use piecelog_service::feature_level::FeatureLevels;
@@ -78,8 +78,24 @@ impl StateMachine for LogMachine {
 
     const DIGEST_VERSION: u32 = piecelog_history::DIGEST_VERSION;
 
+    fn encode_command(command: &Command, buffer: &mut Vec<u8>) {
+        let fields = match command {
+            Command::Commit(commit) => (commit, None),
+            Command::CommitInline(CommitInline { commit, data }) => (commit, Some(data)),
+            _ => return codec::encode_into(command, buffer),
+        };
+        compact::encode_short_form(&fields, buffer);
+    }
+
     fn take_command(commands: &mut &[u8]) -> Result<Self::Command, DecodeError> {
-        ValueKind::LogCommand.take_record(commands)
+        let [compact::SHORT_FORM_MARKER, fields @ ..] = *commands else {
+            return ValueKind::LogCommand.take_record(commands);
+        };
+        *commands = fields;
+        Ok(match compact::take(commands)? {
+            (commit, None) => Command::Commit(commit),
+            (commit, Some(data)) => Command::CommitInline(CommitInline { commit, data }),
+        })
     }
 
     fn begin_entry(&mut self, commands: &[u8]) {

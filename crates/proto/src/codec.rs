@@ -45,8 +45,8 @@ pub fn take<'a, T: Deserialize<'a>>(bytes: &mut &'a [u8]) -> Result<T, DecodeErr
     minicbor_serde::from_slice(take_item(bytes)?).map_err(DecodeError::new)
 }
 
-/// Checks that the input has as many elements as each collection declares, because some
-/// collections allocate for the declared length.
+/// Checks that the input has as many elements as each collection declares, because those of `imbl`
+/// and `smallvec` allocate for the declared length.
 fn take_item<'a>(bytes: &mut &'a [u8]) -> Result<&'a [u8], DecodeError> {
     let mut decoder = minicbor::Decoder::new(bytes);
     decoder.skip().map_err(DecodeError::new)?;

@@ -4,6 +4,7 @@
 //! sequence when it has finished with it. That discards the stored result of a request, releases a
 //! pin, and forbids any later commit to name the sequence.
 
+mod commit_request;
 pub mod inline;
 mod lease_handle;
 pub mod locks;
@@ -14,10 +15,10 @@ mod stale_reads;
 use std::ops::{Range, RangeInclusive};
 use std::time::Duration;
 
-use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+pub use self::commit_request::CommitRequest;
 pub use self::lease_handle::{LeaseHandle, LeaseSecret};
 pub use self::stale_reads::{GetRenameRevision, MinimumState, RecordRename};
 use crate::cluster::RetentionPolicy;
@@ -26,8 +27,8 @@ use crate::compaction::CompactionBacklog;
 use crate::plan::ReadPlan;
 use crate::record::Record;
 use crate::{
-    ByteRange, FileId, FileKey, GroupId, LeaseId, Request, Result, Role, Sequence, Version,
-    define_methods, format_error,
+    ByteRange, FileId, FileKey, GroupId, LeaseId, Result, Sequence, Version, define_methods,
+    format_error,
 };
 
 define_methods! {
@@ -82,36 +83,6 @@ pub struct RenewLease {
 pub struct CloseLease {
     pub group: GroupId,
     pub lease: LeaseHandle,
-}
-
-/// Creates the next version of a file.
-///
-/// The response `None` means that the group has declined the commit, because of `inline_data` or
-/// `leases`. That is a stored result, which proves that no attempt has taken effect or will (I2).
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct CommitRequest {
-    #[serde(with = "compact")]
-    pub commit: Commit,
-    /// The data of an [`inline`] write, whose record has no pieces and refers to it as piece 0. If
-    /// the group declines it, the client must upload the data.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub inline_data: Option<Bytes>,
-    /// The group declines the commit if one of these has ended before the request arrives.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub leases: Vec<(GroupId, LeaseHandle)>,
-}
-
-impl Request for CommitRequest {
-    const METHOD: u16 = 303;
-    const NAME: &'static str = "Commit";
-    const ROLE: Role = Role::Writer;
-    type Response = Option<CommitResult>;
-}
-
-impl From<Commit> for CommitRequest {
-    fn from(commit: Commit) -> Self {
-        Self { commit, inline_data: None, leases: Vec::new() }
-    }
 }
 
 /// The commit record. Messages and commands embed it in the [`compact`] encoding, so it gains no field.

@@ -8,6 +8,9 @@ use std::fmt;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::RpcError;
+use crate::codec::{self, DecodeError};
+
 /// What a token permits. Each role includes the ones before it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
@@ -35,6 +38,24 @@ pub trait Request: Serialize + DeserializeOwned + Send + Sync + 'static {
     /// Returns the lowest role that may send these arguments. It is at least `ROLE`.
     fn get_required_role(&self) -> Role {
         Self::ROLE
+    }
+
+    /// This function and the next three use the tagged encoding, unless a request has a
+    /// [short form](codec::compact::SHORT_FORM_MARKER).
+    fn encode_body(&self, buffer: &mut Vec<u8>) {
+        codec::encode_into(self, buffer);
+    }
+
+    fn decode_body(body: &[u8]) -> Result<Self, DecodeError> {
+        codec::decode(body)
+    }
+
+    fn encode_response(response: &Self::Response, buffer: &mut Vec<u8>) {
+        codec::encode_into(&Ok::<_, RpcError>(response), buffer);
+    }
+
+    fn decode_response(body: &[u8]) -> Result<Result<Self::Response, RpcError>, DecodeError> {
+        codec::decode(body)
     }
 }
 

@@ -191,7 +191,8 @@ impl<S: StateMachine> Driver<S> {
             state: RwLock::new(initial.state),
             requests: Mutex::new(RequestQueue::new(None, None)),
             leadership: watch::Sender::default(),
-            agreement: Mutex::new(agreement),
+            agreement: agreement.into(),
+            is_sole_voter: false.into(),
             applied_index: watch::Sender::new(snapshot.position().index),
             fully_logged_index: watch::Sender::default(),
             unapplied_bytes: AtomicUsize::new(0),
@@ -352,6 +353,7 @@ impl<S: StateMachine> Driver<S> {
             conflicting_nodes: checks.comparisons.conflicting_peers().iter().copied().collect(),
             is_diverged: checks.agreement == Agreement::Diverged,
         };
+        self.replica.is_sole_voter.store(status.voters == [self.host.node]);
         *self.replica.driver.status.lock() = (status, Instant::now());
     }
 }

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 
+use crossbeam_utils::atomic::AtomicCell;
 use parking_lot::{Mutex, RwLock, RwLockWriteGuard};
 use piecelog_proto::consensus::ReplicaStatus;
 use piecelog_proto::{GroupId, NodeId, RpcError, codec, format_error};
@@ -32,7 +33,9 @@ pub(crate) struct SharedReplica<S: StateMachine> {
     pub state: RwLock<S>,
     pub requests: Mutex<RequestQueue<S::Output>>,
     pub leadership: watch::Sender<Leadership>,
-    pub agreement: Mutex<Agreement>,
+    /// Every request reads this field and the next, so they have no lock.
+    pub agreement: AtomicCell<Agreement>,
+    pub is_sole_voter: AtomicCell<bool>,
     pub applied_index: watch::Sender<u64>,
     /// An index that all voters that are not lost have logged. A leader updates it while it has receivers.
     pub fully_logged_index: watch::Sender<u64>,
@@ -109,7 +112,7 @@ impl<S: StateMachine> Replica<S> {
     /// Fails if the state may belong to another history than that of the group. Every request that
     /// reads the state without a barrier must check this.
     pub fn require_undiverged_state(&self) -> Result<(), RpcError> {
-        let is_uncompared = *self.0.agreement.lock() == Agreement::Uncompared;
+        let is_uncompared = self.0.agreement.load() == Agreement::Uncompared;
         self.refuse_if(is_uncompared, "has yet to compare its history with the others")?;
         self.refuse_if_diverged()
     }
@@ -117,12 +120,12 @@ impl<S: StateMachine> Replica<S> {
     /// Fails until a quorum of voters has had the same state since the start of this replica. An
     /// answer that lets the caller delete data must check this.
     pub fn require_confirmed_state(&self) -> Result<(), RpcError> {
-        let is_confirmed = *self.0.agreement.lock() == Agreement::Confirmed;
+        let is_confirmed = self.0.agreement.load() == Agreement::Confirmed;
         self.refuse_if(!is_confirmed, "has a state that no majority has confirmed")
     }
 
     fn refuse_if_diverged(&self) -> Result<(), RpcError> {
-        let is_diverged = *self.0.agreement.lock() == Agreement::Diverged;
+        let is_diverged = self.0.agreement.load() == Agreement::Diverged;
         self.refuse_if(is_diverged, "has diverged from another replica")
     }
 
@@ -147,7 +150,7 @@ impl<S: StateMachine> Replica<S> {
 
     /// Returns whether this node is the only voter, as it is after [`Self::force_sole_voter`].
     pub fn is_sole_voter(&self) -> bool {
-        self.0.driver.status.lock().0.voters == [self.0.host.node]
+        self.0.is_sole_voter.load()
     }
 
     /// Returns the applied state. No command is applied while the guard exists.
@@ -245,7 +248,11 @@ impl<S: StateMachine> Replica<S> {
         let max_entry_bytes = self.0.host.options.max_entry_bytes;
         let mut requests = self.0.requests.lock();
         let result = match requests.check_admission(term, available_bytes) {
-            Ok(()) => requests.push_command(&command, completion, max_entry_bytes),
+            Ok(()) => requests.push_command(
+                |data| S::encode_command(&command, data),
+                completion,
+                max_entry_bytes,
+            ),
             Err(error) => Err((completion, error)),
         };
         drop(requests);

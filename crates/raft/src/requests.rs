@@ -2,8 +2,7 @@
 
 use std::collections::VecDeque;
 
-use piecelog_proto::{NodeId, RpcError, codec, format_error};
-use serde::Serialize;
+use piecelog_proto::{NodeId, RpcError, format_error};
 
 /// The largest encoded command. An entry that holds it still fits in one frame.
 pub const MAX_COMMAND_BYTES: usize = 60 << 20;
@@ -78,7 +77,7 @@ impl<T> RequestQueue<T> {
     /// Returns whether the command is the only one in the queue.
     pub fn push_command(
         &mut self,
-        command: &impl Serialize,
+        encode_command: impl FnOnce(&mut Vec<u8>),
         completion: Completion<T>,
         max_entry_bytes: usize,
     ) -> Result<bool, Refusal<T>> {
@@ -87,7 +86,7 @@ impl<T> RequestQueue<T> {
         }
         let batch = self.batches.back_mut().expect("a batch has space");
         let start_offset = batch.data.len();
-        codec::encode_into(command, &mut batch.data);
+        encode_command(&mut batch.data);
         let length = batch.data.len() - start_offset;
         if !(1..=MAX_COMMAND_BYTES).contains(&length) {
             batch.data.truncate(start_offset);

@@ -22,6 +22,11 @@ pub trait StateMachine: Send + Sync + 'static {
     /// Must change whenever a release gives the same state another digest.
     const DIGEST_VERSION: u32 = 1;
 
+    /// Appends `command` to the data of an entry.
+    fn encode_command(command: &Self::Command, data: &mut Vec<u8>) {
+        codec::encode_into(command, data);
+    }
+
     /// Removes the first command from the data of an entry.
     fn take_command(commands: &mut &[u8]) -> Result<Self::Command, DecodeError> {
         codec::take(commands)

@@ -14,7 +14,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::FutureExt;
 use parking_lot::Mutex;
-use piecelog_proto::{NodeId, Request, RpcError, codec};
+use piecelog_proto::{NodeId, Request, RpcError};
 use piecelog_runtime::Stream;
 use rustc_hash::FxHashMap;
 use tokio::io::AsyncRead;
@@ -134,7 +134,7 @@ impl Connection {
         payload: Payload,
         response_sender: Option<oneshot::Sender<Response>>,
     ) -> Result<(), RpcError> {
-        let frame = OutboundFrame::encode(header, request, payload)?;
+        let frame = OutboundFrame::build(header, |body| request.encode_body(body), payload)?;
         if self.queue.count_class_bytes(&frame) >= self.max_queued_bytes {
             return Err(RpcError::Overloaded);
         }
@@ -305,7 +305,7 @@ impl<R: Request> Call<R> {
     }
 
     fn decode_response(&self, frame: InboundFrame) -> Result<(R::Response, Bytes), RpcError> {
-        match codec::decode::<Result<R::Response, RpcError>>(&frame.body) {
+        match R::decode_response(&frame.body) {
             Ok(result) => Ok((result?, frame.payload)),
             Err(error) => Err(RpcError::Interrupted(format!(
                 "{}: malformed response to {}: {error}",

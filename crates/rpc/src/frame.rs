@@ -90,7 +90,7 @@ impl OutboundFrame {
         write_body: impl FnOnce(&mut Vec<u8>),
         payload: Payload,
     ) -> Result<Self> {
-        let mut buffer = Vec::with_capacity(256);
+        let mut buffer = Vec::with_capacity(128);
         buffer.resize(HEADER_BYTES, 0);
         write_body(&mut buffer);
         let (body_length, payload_length) = (buffer.len() - HEADER_BYTES, payload.len());

@@ -4,8 +4,7 @@ use std::marker::PhantomData;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
 
-use piecelog_proto::{Request, RpcError};
-use serde::Serialize;
+use piecelog_proto::{Request, RpcError, codec};
 
 use crate::frame::{FrameHeader, OutboundFrame};
 use crate::send_queue::SendQueue;
@@ -53,7 +52,7 @@ impl<R: Request> Responder<R> {
             Err(error) => {
                 self.stop_timer(true);
                 let revision = self.get_revision();
-                self.channel.send_result(Err::<(), _>(error), Payload::default(), revision);
+                self.channel.send_error(error, revision);
             }
         }
     }
@@ -61,7 +60,11 @@ impl<R: Request> Responder<R> {
     pub fn respond_with_payload(mut self, response: R::Response, payload: impl Into<Payload>) {
         self.stop_timer(false);
         let revision = self.get_revision();
-        self.channel.send_result(Ok(response), payload.into(), revision);
+        self.channel.send_body(
+            |body| R::encode_response(&response, body),
+            payload.into(),
+            revision,
+        );
     }
 
     fn get_revision(&self) -> u64 {
@@ -86,16 +89,17 @@ pub(crate) struct ResponseChannel {
 
 impl ResponseChannel {
     pub(crate) fn reject_request(mut self, error: impl Into<RpcError>) {
-        self.send_error(error.into());
+        self.send_error(error.into(), 0);
     }
 
-    fn send_error(&mut self, error: RpcError) {
-        self.send_result(Err::<(), _>(error), Payload::default(), 0);
+    fn send_error(&mut self, error: RpcError, revision: u64) {
+        let encode_error = |body: &mut Vec<u8>| codec::encode_into(&Err::<(), _>(error), body);
+        self.send_body(encode_error, Payload::default(), revision);
     }
 
-    fn send_result(
+    fn send_body(
         &mut self,
-        result: Result<impl Serialize, RpcError>,
+        write_body: impl FnOnce(&mut Vec<u8>),
         payload: Payload,
         revision: u64,
     ) {
@@ -103,9 +107,9 @@ impl ResponseChannel {
             && let Some(queue) = self.queue.upgrade()
         {
             let header = FrameHeader { call_id: self.call_id, revision, ..FrameHeader::default() };
-            match OutboundFrame::encode(header, &result, payload) {
+            match OutboundFrame::build(header, write_body, payload) {
                 Ok(frame) => queue.push_frame(frame),
-                Err(error) => self.send_error(RpcError::Interrupted(error.message)),
+                Err(error) => self.send_error(RpcError::Interrupted(error.message), 0),
             }
         }
         self.call_id = 0;
@@ -115,7 +119,7 @@ impl ResponseChannel {
 impl Drop for ResponseChannel {
     fn drop(&mut self) {
         if self.call_id != 0 {
-            self.send_error(RpcError::Interrupted("the node abandoned the request".into()));
+            self.send_error(RpcError::Interrupted("the node abandoned the request".into()), 0);
         }
     }
 }

@@ -3,7 +3,7 @@
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
-use piecelog_proto::{Error, Request, Role, RpcError, codec, format_error};
+use piecelog_proto::{Error, Request, Role, RpcError, format_error};
 use piecelog_runtime::Environment;
 use rustc_hash::FxHashMap;
 
@@ -23,7 +23,7 @@ impl Route {
         handler: impl Fn(R, InboundFrame, ResponseChannel) + Send + Sync + 'static,
     ) -> Self {
         let handler = Box::new(move |frame: InboundFrame, channel: ResponseChannel| {
-            match codec::decode::<R>(&frame.body) {
+            match R::decode_body(&frame.body) {
                 Ok(request) => match require_role(&channel, R::NAME, request.get_required_role()) {
                     Ok(()) => handler(request, frame, channel),
                     Err(error) => channel.reject_request(error),

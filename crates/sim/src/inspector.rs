@@ -92,7 +92,7 @@ impl Inspector {
             }
             for (&node, info) in &map.nodes {
                 if info.roles.storage {
-                    let status = self.call_node(node, GetStorageStatus).await?;
+                    let status = self.call_node(node, GetStorageStatus {}).await?;
                     ensure!(status.corrupt_piece_count == 0, "{}: {status:?}", info.name);
                 }
             }
@@ -197,7 +197,7 @@ impl Inspector {
             self.remove_files().await?;
             for (&node, info) in &self.fetch_map(cluster).await?.nodes {
                 if info.roles.log {
-                    for status in self.call_node(node, GetLogStatus).await? {
+                    for status in self.call_node(node, GetLogStatus {}).await? {
                         ensure!(
                             status.file_count + status.live_piece_count == 0,
                             "{}: {status:?}",
@@ -206,7 +206,7 @@ impl Inspector {
                     }
                 }
                 if info.roles.storage {
-                    let status = self.call_node(node, GetStorageStatus).await?;
+                    let status = self.call_node(node, GetStorageStatus {}).await?;
                     ensure!(status.piece_count == 0, "{}: {status:?}", info.name);
                 }
             }

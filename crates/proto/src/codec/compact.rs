@@ -9,6 +9,15 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use super::{DecodeError, require_end};
 
+/// Starts the *short form* of a frequent message or command: its usual fields, in this encoding. No
+/// CBOR value starts with it, and no record of formats 1 to 3.
+pub const SHORT_FORM_MARKER: u8 = 0xfd;
+
+pub fn encode_short_form(fields: &impl Serialize, buffer: &mut Vec<u8>) {
+    buffer.push(SHORT_FORM_MARKER);
+    encode_into(fields, buffer);
+}
+
 pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
     let mut buffer = Vec::with_capacity(64);
     encode_into(value, &mut buffer);
@@ -17,7 +26,11 @@ pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
 
 /// Appends the encoding of `value` to `buffer`.
 pub fn encode_into<T: Serialize + ?Sized>(value: &T, buffer: &mut Vec<u8>) {
-    postcard::to_io(value, buffer).expect("every record type is serializable");
+    // A small value takes one copy from the stack, instead of a capacity check for each field.
+    match postcard::to_slice(value, &mut [0; 128]) {
+        Ok(bytes) => buffer.extend_from_slice(bytes),
+        Err(_) => _ = postcard::to_io(value, buffer).expect("every record type is serializable"),
+    }
 }
 
 /// Decodes a value that occupies all of `bytes`.

@@ -162,7 +162,7 @@ impl<S: StateMachine> Driver<S> {
             tracing::info!(%group, "a majority has confirmed the state of the replica");
         }
         self.state_checks.agreement = agreement;
-        *self.replica.agreement.lock() = agreement;
+        self.replica.agreement.store(agreement);
         self.replica.applied_index.send_modify(|_| {});
         self.publish_status();
     }
@@ -183,7 +183,7 @@ impl<S: StateMachine> Driver<S> {
     pub(super) fn discard_conflicts(&mut self) {
         self.state_checks.comparisons = Comparisons::default();
         self.state_checks.agreement = Agreement::Unconfirmed;
-        *self.replica.agreement.lock() = Agreement::Unconfirmed;
+        self.replica.agreement.store(Agreement::Unconfirmed);
     }
 
     /// Returns whether each other voter is silent, or has sent a digest at `min_index` or later.

@@ -17,7 +17,8 @@ async fn report_later_version(cluster: &TestCluster, node_count: usize) {
         let (node, format_version) = (context.node_id, FORMAT_VERSION + 1);
         let info = cluster.get_map().nodes[&node].clone();
         let heartbeat = Heartbeat { node, info, format_version };
-        context.call_group(GroupId::ROOT, &heartbeat).await.unwrap();
+        let deadline = Instant::now() + Duration::from_secs(5);
+        context.call_group_directly(GroupId::ROOT, &heartbeat, deadline).await.unwrap();
     }
 }
 

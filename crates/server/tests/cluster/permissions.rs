@@ -57,7 +57,7 @@ const EXPECTED_ROLES: &[(u16, Role, Sender)] = list_methods! {
 #[test]
 fn exactly_the_permitted_roles_reach_each_method() {
     run_cluster(3, async |cluster, admin| {
-        let served = call_node(admin.router().pool(), GetRequestStatistics).await.unwrap();
+        let served = call_node(admin.router().pool(), GetRequestStatistics {}).await.unwrap();
         let mut callers = vec![(Some(Role::Node), cluster.configs.nodes[1].cluster.clone())];
         for token in ["", "pl_00"] {
             callers.push((None, ClusterAccess { token: token.into(), ..callers[0].1.clone() }));

@@ -49,7 +49,7 @@ fn expiry_and_revocation_end_open_connections_and_survive_a_restart() {
             cluster.start_nodes(1..3).await;
             cluster.wait_until_ready().await;
         }
-        let tokens = call_root(admin, ListTokens).await.unwrap();
+        let tokens = call_root(admin, ListTokens {}).await.unwrap();
         let states: Vec<_> = tokens.iter().map(|token| (&*token.name, token.is_revoked)).collect();
         assert_eq!(states, [("admin", false), ("expiring", false), ("revoked", true)]);
     });

@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use minicbor::data::Type;
 use minicbor::{Decoder, Encoder};
 use piecelog_proto::checksum::compute_checksum;
+use piecelog_proto::codec::compact::SHORT_FORM_MARKER;
 use piecelog_rpc::inspect_frame;
 use piecelog_runtime::{Environment, Stream};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, duplex, split};
@@ -45,6 +46,9 @@ fn extend_frame(frame: &[u8]) -> Vec<u8> {
     let read_length = |offset| u32::from_le_bytes(*frame[offset..].first_chunk().unwrap()) as usize;
     let (rest, payload) = frame.split_at(frame.len() - read_length(8));
     let (header, body) = rest.split_at(rest.len() - read_length(4));
+    if body.first() == Some(&SHORT_FORM_MARKER) {
+        return frame.to_vec();
+    }
     let (mut extended, mut decoder) = (header.to_vec(), Decoder::new(body));
     while decoder.position() < body.len() {
         extend_value(&mut decoder, &mut extended);

@@ -91,7 +91,8 @@ impl Inspector {
         let mut statuses = BTreeMap::new();
         for (&node, info) in &self.client.router().get_map().nodes {
             if info.roles.storage {
-                statuses.insert(info.name.clone(), self.call_node(node, GetStorageStatus).await?);
+                statuses
+                    .insert(info.name.clone(), self.call_node(node, GetStorageStatus {}).await?);
             }
         }
         Ok(statuses)

@@ -262,7 +262,7 @@ impl Fixture {
     }
 
     pub async fn wait_for_status(&self, number: u64, condition: impl Fn(StorageStatus) -> bool) {
-        let call = || self.call_node(number, GetStorageStatus, Bytes::new());
+        let call = || self.call_node(number, GetStorageStatus {}, Bytes::new());
         wait_until(async || call().await.is_ok_and(|(status, _)| condition(status))).await;
     }
 

@@ -9,7 +9,12 @@ use piecelog_proto::storage::GetStorageStatus;
 use crate::fixture::{Fixture, STORAGE_GROUP, create_piece_id, wait_until};
 
 async fn get_backlog_count(fixture: &Fixture, number: u64) -> u64 {
-    fixture.call_node(number, GetStorageStatus, Bytes::new()).await.unwrap().0.repair_backlog_count
+    fixture
+        .call_node(number, GetStorageStatus {}, Bytes::new())
+        .await
+        .unwrap()
+        .0
+        .repair_backlog_count
 }
 
 #[tokio::test(flavor = "multi_thread")]
