@@ -26,14 +26,14 @@ several hundred types would need a second form and conversions. postbag was the 
 numeric tags; it allocates for every field. rmp-serde inlines a decoder for every wire type into every field.
 
 minicbor-serde was chosen. Its cost in bytes and time matters only for bulk data, which stays in postcard inside one
-byte string. Two consequences needed work:
+byte string. Three consequences needed work:
 
 - postcard gives no size hint beyond its input, and CBOR gives the declared length, for which `imbl` and `smallvec`
   allocate. The codec therefore skips over a value once before it decodes it.
 - Names are the tags, so a test compares all declarations with `crates/proto/tests/schema.txt`. It parses the
   source with `syn`. `serde-reflection` would need public types and a sample of each validated one.
-
-SNAPSHOT_SIZES
+- The names make the snapshot record of an empty file 415 bytes long. Chunks are therefore compressed with LZ4, which leaves 10
+  bytes for each of 10,000 empty files. Short tags would have needed an attribute on every field.
 
 ## Old data
 
@@ -61,7 +61,18 @@ before format 3 had lost. The root leader now does that once after the migration
 
 ## Commit rate
 
-COMMIT_RATE
+`piecelog bench commit --duration 8s` on three nodes in `/dev/shm`, with `--retention 2s --history-size 0`, on an idle
+machine with 32 cores. The two builds ran alternately.
+
+| Build | Runs | Commits/s | 97b0e16 in the same runs | Ratio of medians |
+|---|---|---|---|---|
+| A compact record inside a tagged request, response and command | 3 | 311,000 to 324,000 | 341,000 to 378,000 | 0.83 |
+| Short forms, and no lock for the state of the replica | 6 | 356,800 to 382,900 | 362,600 to 396,100 | 0.985 |
+
+The wrong guess was that 10 bytes of CBOR around the record cost nothing. They added 100 to 200 ns to each decoding of a request,
+a response and a command. These now have a short form, and the tagged one remains for a message with further fields.
+Meanwhile, the checks for diverged replicas and for a sole voter had put four mutex acquisitions into each commit, and the tag revision
+a shared reference count. They are now atomic loads. The two changes were measured only together.
 
 ## A wrong lead
 

@@ -139,3 +139,27 @@ impl StateMachine for LogMachine {
         self.0.validate_snapshot()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use piecelog_proto::FileId;
+
+    use super::*;
+
+    #[test]
+    fn the_names_of_fields_take_little_space_in_a_snapshot() {
+        const FILE_COUNT: usize = 10_000;
+        let [mut machine, mut restored] = [(); 2]
+            .map(|()| LogMachine(LogState::new(GroupId(1), Default::default()), Arc::default()));
+        for file in (0..FILE_COUNT as u64).map(FileId) {
+            machine.apply(Command::CreateFile { file, retention: Default::default() }).unwrap();
+        }
+        let chunks = Vec::from_iter(StateMachine::create_snapshot(&mut machine));
+        chunks.iter().for_each(|chunk| restored.restore_chunk(chunk).unwrap());
+        assert_eq!(restored.get_status().file_count, FILE_COUNT as u64);
+        let file_bytes = chunks.concat().len() / FILE_COUNT;
+        let plain_bytes = machine.0.create_snapshot().flatten().count() / FILE_COUNT;
+        println!("a file has {plain_bytes} bytes, and {file_bytes} after compression");
+        assert!(file_bytes < 50, "a file has {file_bytes} bytes");
+    }
+}

@@ -14,7 +14,7 @@ define_methods! {
 }
 
 /// Lists the file at `path`, or the files below it, in the order of their keys. The pages therefore
-/// include each file that stays below `path`, whatever its name. Needs format version 3.
+/// include each file that stays below `path`, whatever its name.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ListFiles {
     pub path: StorePath,

@@ -146,7 +146,7 @@ pub struct LivePieces {
 }
 
 /// Lists the chunks that the retained versions of `file` show, from a block on. It omits those that a
-/// pending clone or restore has yet to copy from its source. Needs format version 3.
+/// pending clone or restore has yet to copy from its source.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ListLiveChunks {
     pub group: GroupId,
