@@ -50,6 +50,10 @@ An independent test restored, or damaged the log of, the survivor of a recovery 
 nodes deleted acknowledged data on its word. The restart rules assume that another voter has stored the next membership, and no model had a group of one.
 A sole voter that may have lost data now waits for a later membership or an operator, and it wins no conflict.
 
+That left a volume snapshot of the sole voter, which shows no sign of a rollback. Started 60 s before the other two voters, it made all three storage nodes delete an acknowledged
+write, in both runs. A sole voter therefore names no dead piece. That costs little, since it accepts no writes. Refusing only `WaitForAllVoters` would not suffice, because a
+storage node that drains or is short of space does not ask.
+
 ## What stays
 
 The third member reports a lost commit only if it had logged the commit index, which takes up to 0.1 s. Before that, its disk

@@ -119,7 +119,11 @@ impl<S: StateMachine> Replica<S> {
 
     /// Fails until a quorum of voters has had the same state since the start of this replica. An
     /// answer that lets the caller delete data must check this.
+    ///
+    /// It also fails for a sole voter, whose disk may be a block-level copy from before the group
+    /// had grown and accepted writes.
     pub fn require_confirmed_state(&self) -> Result<(), RpcError> {
+        self.refuse_if(self.is_sole_voter(), "has no second voter that confirms its state")?;
         let is_confirmed = self.0.agreement.load() == Agreement::Confirmed;
         self.refuse_if(!is_confirmed, "has a state that no majority has confirmed")
     }

@@ -77,6 +77,8 @@ fn a_block_level_copy_of_a_sole_voter_follows_the_others_or_diverges() {
             cluster.cut_power(&[4, 5]);
             cluster.start_nodes(&[1]).await;
             cluster.wait_for_leader().await;
+            sleep(Duration::from_secs(5)).await;
+            assert!(cluster.get_replica(1).require_confirmed_state().is_err());
             cluster.start_nodes(&[4, 5]).await;
             check_refusal(cluster).await;
             assert_eq!(cluster.get_replica(4).get_status().conflicting_nodes, [NodeId(1)]);

@@ -230,6 +230,38 @@ fn a_restored_survivor_reuses_no_version() {
     }
 }
 
+#[test]
+fn a_block_level_copy_of_a_sole_voter_causes_no_deletion() {
+    let mut spec = create_spec(6);
+    for (index, node) in spec.nodes.iter_mut().enumerate() {
+        node.roles = NodeRoles { log: index < 3, storage: index >= 3 };
+    }
+    run_unstarted(1, spec, async |cluster| {
+        cluster.start_nodes(0..6).await;
+        cluster.connect_client().await.create("/file", false).await.unwrap();
+        cluster.wait_until_ready().await;
+        cluster.cut_power(0);
+        recover_from_first_node(cluster).await;
+        sleep(Duration::from_secs(3)).await;
+        let image = cluster.machines[0].disk().clone_device();
+        cluster.start_nodes(1..3).await;
+        cluster.wait_until_ready().await;
+        let content = vec![1; 100_000];
+        let file = cluster.connect_client().await.open("/file").await.unwrap();
+        file.append(content.clone().into()).await.unwrap();
+
+        (0..3).for_each(|index| cluster.cut_power(index));
+        cluster.machines[0].disk().restore_device(image);
+        cluster.start_nodes([0]).await;
+        sleep(Duration::from_secs(120)).await;
+        cluster.cut_power(0);
+        cluster.start_nodes(1..3).await;
+        let snapshot = cluster.connect_client().await.pin("/file").await.unwrap();
+        let data = snapshot.read(0, 100_000).await.expect("the acknowledged data is unreadable");
+        assert!(data == content);
+    });
+}
+
 /// Known issue: the second epoch has random lease IDs above the time, which the repeated recovery
 /// takes for future ones.
 #[test]
