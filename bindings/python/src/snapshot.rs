@@ -1,7 +1,7 @@
 //! `piecelog.Snapshot`.
 
-use parking_lot::Mutex;
 use piecelog_client::{Error, ErrorKind, StridedRange, VersionSelector, blocking};
+use piecelog_runtime::sync::Mutex;
 use pyo3::prelude::*;
 use pyo3::types::{PyBytes, PyTuple};
 

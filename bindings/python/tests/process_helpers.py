@@ -34,12 +34,15 @@ def pause_cluster(cluster):
     return pause_processes(*cluster.get_process_ids())
 
 
-def run_forked(function):
-    process = multiprocessing.get_context("fork").Process(target=function)
-    process.start()
-    process.join(60)
-    process.kill()
-    assert process.exitcode == 0
+def run_forked(*functions):
+    """Runs each function in a child of its own, concurrently."""
+    processes = [multiprocessing.get_context("fork").Process(target=item) for item in functions]
+    for process in processes:
+        process.start()
+    for process in processes:
+        process.join(60)
+        process.kill()
+    assert [process.exitcode for process in processes] == [0] * len(processes)
 
 
 def run_script(cluster, script):

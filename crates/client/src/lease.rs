@@ -8,13 +8,13 @@ mod table;
 use std::mem;
 use std::sync::Arc;
 
-use parking_lot::Mutex;
 use piecelog_proto::limits::MAX_SETTLED_RANGES;
 use piecelog_proto::log::{LeaseHandle, LeaseSecret, RenewLease, RequestHeader, SettledSequences};
 use piecelog_proto::{
     Error, ErrorKind, GroupId, LeaseId, Request, RpcError, Sequence, format_error,
 };
 use piecelog_rpc::{CallError, ClusterRouter};
+use piecelog_runtime::sync::Mutex;
 use smallvec::SmallVec;
 use tokio::sync::{Notify, SetOnce};
 use tokio::time::Instant;

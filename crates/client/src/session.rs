@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use parking_lot::Mutex;
 use piecelog_proto::log::{FileStatus, GetFileStatus};
 use piecelog_proto::publication::MAX_POLL_TIMEOUT;
 use piecelog_proto::{FileKey, GroupId, NodeId, Request, Result};
 use piecelog_rpc::{ClusterRouter, compute_backoff};
+use piecelog_runtime::sync::Mutex;
 use piecelog_runtime::{Environment, Task};
 use tokio::time::Instant;
 

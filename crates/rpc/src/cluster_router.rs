@@ -6,10 +6,10 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use parking_lot::{Mutex, RwLock};
 use piecelog_proto::cluster::{ClusterMap, Endpoint};
 use piecelog_proto::membership::GetMapUpdate;
 use piecelog_proto::{Error, ErrorKind, GroupId, NodeId, Result, RpcError, format_error};
+use piecelog_runtime::sync::{Mutex, RwLock};
 use piecelog_runtime::watch::read_watch;
 use rustc_hash::FxHashMap;
 use tokio::sync::watch;

@@ -13,9 +13,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
-use parking_lot::Mutex;
 use piecelog_proto::{NodeId, Request, RpcError};
 use piecelog_runtime::Stream;
+use piecelog_runtime::sync::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::io::AsyncRead;
 use tokio::runtime::{Handle, RuntimeFlavor};

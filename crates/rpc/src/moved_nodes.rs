@@ -6,8 +6,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use parking_lot::RwLock;
 use piecelog_proto::cluster::Endpoint;
+use piecelog_runtime::sync::RwLock;
 use tokio::time::Instant;
 
 /// An address that is not recorded again expires after this time, because its node may have

@@ -6,9 +6,9 @@ use std::time::Duration;
 
 use crate::handshake::HandshakeError;
 use futures::TryFutureExt;
-use parking_lot::Mutex;
 use piecelog_proto::cluster::Endpoint;
 use piecelog_proto::{Request, Result, RpcError};
+use piecelog_runtime::sync::Mutex;
 use piecelog_runtime::{Environment, Task};
 use tokio::time::Instant;
 

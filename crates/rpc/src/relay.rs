@@ -18,7 +18,6 @@ use std::time::Duration;
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use parking_lot::Mutex;
 use piecelog_proto::log::{
     AcquirePin, CloseLease, CommitRequest, GetFileStatus, OpenLease, RenewLease,
 };
@@ -27,6 +26,7 @@ use piecelog_proto::publication::MAX_POLL_TIMEOUT;
 use piecelog_proto::storage::GetStorageStatus;
 use piecelog_proto::{NodeId, Request, RpcError};
 use piecelog_runtime::Task;
+use piecelog_runtime::sync::Mutex;
 use tokio::sync::{Semaphore, mpsc};
 use tokio::time::Instant;
 

@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::io;
 
-use parking_lot::Mutex;
+use piecelog_runtime::sync::Mutex;
 use tokio::sync::Notify;
 
 use crate::frame::OutboundFrame;

@@ -10,8 +10,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use parking_lot::Mutex;
 use piecelog_proto::{ClusterId, NodeId, Result, Role, RpcError};
+use piecelog_runtime::sync::Mutex;
 use piecelog_runtime::{Listener, Stream, Task};
 use tokio::io::AsyncRead;
 use tokio::sync::{Semaphore, SemaphorePermit};

@@ -7,7 +7,7 @@ use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll};
 
-use parking_lot::Mutex;
+use piecelog_runtime::sync::Mutex;
 use piecelog_runtime::{DataSource, FileRange, Stream, poll_send_file, set_read_threshold};
 use smallvec::SmallVec;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};

@@ -3,9 +3,9 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use parking_lot::Mutex;
 use piecelog_proto::statistics::{MethodStatistics, RequestSample};
 use piecelog_proto::{Request, Role};
+use piecelog_runtime::sync::Mutex;
 use tokio::time::Instant;
 
 /// One request in this many is timed. The others cost one or two atomic additions.

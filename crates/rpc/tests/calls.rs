@@ -6,10 +6,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use parking_lot::Mutex;
 use piecelog_proto::cluster::Endpoint;
 use piecelog_proto::{ClusterId, ErrorKind, NodeId, Role, RpcError, define_methods, format_error};
 use piecelog_rpc::*;
+use piecelog_runtime::sync::Mutex;
 use piecelog_runtime::{DataSource, Environment, FileRange, OpenMode};
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};

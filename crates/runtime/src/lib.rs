@@ -11,6 +11,7 @@ mod file_range;
 mod file_system;
 pub mod library_threads;
 pub mod network;
+pub mod sync;
 mod system;
 mod task;
 mod throttle;

@@ -232,7 +232,7 @@ impl Client {
 }
 
 /// A lock that another thread held during the fork is never released. But another thread of the child
-/// holds it only while it makes its own copy. This polls, because the queue of the lock is inherited too.
+/// holds it only while it makes its own copy. This polls, because it cannot tell the two apart.
 fn clone_inherited_observations(client: &crate::Client) -> Observations {
     const TIMEOUT_MS: usize = 1000;
     let versions = (0..TIMEOUT_MS).find_map(|_| {

@@ -6,11 +6,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use parking_lot::Mutex;
 use piecelog_proto::log::{CloseLease, LeaseHandle, LeaseSecret, OpenLease};
 use piecelog_proto::{GroupId, Result, format_error};
 use piecelog_rpc::ClusterRouter;
 use piecelog_runtime::Task;
+use piecelog_runtime::sync::Mutex;
 use tokio::time::Instant;
 
 use super::Lease;

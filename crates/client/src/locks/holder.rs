@@ -8,9 +8,9 @@ use std::pin::pin;
 use std::sync::Arc;
 
 use futures::FutureExt;
-use parking_lot::Mutex;
 use piecelog_proto::log::locks::{Lock, LockKind, LockMode, ReclaimLocks};
 use piecelog_proto::{ByteRange, ErrorKind, GroupId, LeaseId, Result, format_error};
+use piecelog_runtime::sync::Mutex;
 use rangemap::{RangeMap, RangeSet};
 
 use crate::File;

@@ -6,10 +6,10 @@ use std::sync::{Arc, OnceLock};
 use bytes::{BufMut, Bytes};
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
-use parking_lot::Mutex;
 use piecelog_proto::log::VersionSelector;
 use piecelog_proto::{ByteRange, Result, StridedRange, Version, format_error};
 use piecelog_runtime::Task;
+use piecelog_runtime::sync::Mutex;
 use tokio::time::Instant;
 
 use super::extent_cache::{CacheLookup, ExtentCache, clip_extents};

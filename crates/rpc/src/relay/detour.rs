@@ -7,9 +7,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::{Either, select};
-use parking_lot::RwLock;
 use piecelog_proto::cluster::Endpoint;
 use piecelog_proto::{GroupId, NodeId, Request, RpcError};
+use piecelog_runtime::sync::RwLock;
 use rustc_hash::FxHashMap;
 use tokio::time::{Instant, timeout};
 

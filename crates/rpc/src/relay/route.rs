@@ -7,9 +7,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use parking_lot::RwLock;
 use piecelog_proto::GroupId;
 use piecelog_proto::cluster::NodeState;
+use piecelog_runtime::sync::RwLock;
 use rand::rngs::SmallRng;
 use rand::{RngCore, SeedableRng};
 use rustc_hash::FxHashMap;

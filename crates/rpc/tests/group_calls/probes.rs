@@ -3,11 +3,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use parking_lot::Mutex;
 use piecelog_proto::cluster::ClusterMap;
 use piecelog_proto::log::OpenLease;
 use piecelog_proto::*;
 use piecelog_rpc::*;
+use piecelog_runtime::sync::Mutex;
 use piecelog_sim_platform::{Machine, SimulatedNetwork, Simulation};
 use tokio::time::{Instant, sleep};
 

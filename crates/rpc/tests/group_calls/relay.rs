@@ -3,13 +3,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use parking_lot::Mutex;
 use piecelog_proto::cluster::{ClusterMap, Endpoint};
 use piecelog_proto::log::{Change, Commit, CommitRequest, OpenLease, RenewLease, RequestHeader};
 use piecelog_proto::membership::ListTokens;
 use piecelog_proto::*;
 use piecelog_rpc::*;
 use piecelog_runtime::Environment;
+use piecelog_runtime::sync::Mutex;
 
 use crate::fixture::{GROUP, create_cluster_router, get_deadline, start_relay, start_server};
 

@@ -7,10 +7,10 @@ use std::net::{SocketAddr, ToSocketAddrs};
 use std::sync::Arc;
 use std::time::Duration;
 
-use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
 use crate::library_threads::spawn_thread;
+use crate::sync::Mutex;
 
 /// How long a lookup may take before the previous answer is used. A name server that is down delays
 /// each lookup by 5 s.
