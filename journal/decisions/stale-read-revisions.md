@@ -48,3 +48,9 @@ With revisions, that is the meaning of the path in a state that the client has n
 
 `ls --long` lists the directory a second time, by its ID, and asks again only for the files whose inode has changed. The [failed fix](../bugs/namespace/listing-shows-version-after-rename.md)
 looked each path up, and so lost the files of a renamed directory.
+
+## Forks
+
+A process that forked while its threads made their first calls failed in 7 of 79 rounds of four children each. There were two causes. `parking_lot` queues all waiters
+in one table of the process, whose entries a child inherits, so clients now use the locks of the standard library. The remaining 3 hangs in 1,560 children waited for a `PyOnceLock`
+in the two that were inspected, and the binding no longer has one. `test_grandchild_that_is_forked_during_the_first_calls_of_its_parent_works` covers both.

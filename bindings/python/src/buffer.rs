@@ -7,9 +7,9 @@ use std::{ptr, slice};
 
 use piecelog_client::{Error, WriteRange};
 use pyo3::buffer::PyUntypedBuffer;
+use pyo3::ffi;
 use pyo3::prelude::*;
 use pyo3::types::{PyBytes, PyMemoryView};
-use pyo3::{ffi, intern};
 
 use crate::arguments::{Integer, convert_integer};
 use crate::call::reject_argument;
@@ -22,15 +22,15 @@ impl<'py> FromPyObject<'_, 'py> for InputBuffer {
 
     fn extract(object: Borrowed<'_, 'py, PyAny>) -> PyResult<Self> {
         // A memory view supplies the strides that some exporters, such as ctypes, omit.
-        let (py, view) = (object.py(), PyMemoryView::from(&object)?);
+        let view = PyMemoryView::from(&object)?;
         if let Ok(buffer) = PyUntypedBuffer::get(view.as_any())
             && buffer.is_c_contiguous()
         {
             reject_object_items(buffer.format().to_bytes())?;
             return Ok(Self(buffer));
         }
-        reject_object_items(view.getattr(intern!(py, "format"))?.extract::<String>()?.as_bytes())?;
-        PyUntypedBuffer::get(&view.call_method0(intern!(py, "tobytes"))?).map(Self)
+        reject_object_items(view.getattr("format")?.extract::<String>()?.as_bytes())?;
+        PyUntypedBuffer::get(&view.call_method0("tobytes")?).map(Self)
     }
 }
 

@@ -3,7 +3,6 @@
 use piecelog_client::{DirectoryEntry, EntryKind, FileStatus, Tag, VersionSummary};
 use pyo3::call::PyCallArgs;
 use pyo3::prelude::*;
-use pyo3::sync::PyOnceLock;
 
 /// An instance of a class of `piecelog.results`.
 pub(crate) type NamedTuple<'py> = Bound<'py, PyAny>;
@@ -13,9 +12,8 @@ pub(crate) fn build_tuple<'py>(
     class_name: &str,
     fields: impl PyCallArgs<'py>,
 ) -> PyResult<NamedTuple<'py>> {
-    static MODULE: PyOnceLock<Py<PyModule>> = PyOnceLock::new();
-    let module = MODULE.get_or_try_init(py, || py.import("piecelog.results").map(Bound::unbind))?;
-    module.bind(py).call_method1(class_name, fields)
+    // A child that is forked while another thread fills a `PyOnceLock` would wait for it for ever.
+    py.import("piecelog.results")?.call_method1(class_name, fields)
 }
 
 pub(crate) fn convert_status(py: Python<'_>, status: FileStatus) -> PyResult<NamedTuple<'_>> {
