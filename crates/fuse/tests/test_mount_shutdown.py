@@ -39,8 +39,8 @@ def test_descriptor_follows_the_latest_version_after_the_termination(
 def test_termination_shortens_and_fails_no_call(start_mount, file):
     def append_and_read(stream):
         for _ in range(4):
-            byte_counts.append(stream.write(bytes(8 * MIB)))
-            byte_counts.append(len(os.pread(stream.fileno(), 8 * MIB, 0)))
+            byte_counts.append(stream.write(bytes(2 * MIB)))
+            byte_counts.append(len(os.pread(stream.fileno(), 2 * MIB, 0)))
 
     mount, byte_counts = start_mount(), []
     path = mount.path / file.path[1:]
@@ -50,8 +50,8 @@ def test_termination_shortens_and_fails_no_call(start_mount, file):
         wait_until(lambda: byte_counts)
         detach_mount(mount)
         list(results)
-    assert byte_counts == [8 * MIB] * 32
-    assert file.stat()[:2] == (16, 128 * MIB)
+    assert byte_counts == [2 * MIB] * 32
+    assert file.stat()[:2] == (16, 32 * MIB)
     assert mount.process.wait(60) == 0
     file.truncate(0)
 
