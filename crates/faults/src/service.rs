@@ -52,12 +52,8 @@ impl Service {
 
     /// Kills any running process, and returns whether a new one has started.
     pub async fn start_process(&mut self) -> anyhow::Result<bool> {
-        if let Some(directory) = self.mount_points.last() {
-            // The recorder accepts a denied read only on a mount with this mark.
-            File::create(directory.with_added_extension("killed"))?;
-        }
-        let mut command = self.create_command()?;
         self.kill_process();
+        let mut command = self.create_command()?;
         self.process = Some(ChildProcess::spawn(&mut command)?);
         while !self.publish_endpoint()? {
             sleep(POLL_INTERVAL).await;
@@ -69,6 +65,10 @@ impl Service {
     }
 
     pub fn kill_process(&mut self) {
+        if let Some(directory) = self.mount_points.last() {
+            // The recorder accepts a denied read only on a mount with this mark.
+            let _ = File::create(directory.with_added_extension("killed"));
+        }
         self.process = None;
     }
 

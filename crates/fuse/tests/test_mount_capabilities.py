@@ -91,14 +91,16 @@ def test_copy_without_fanotify_does_not_end_at_the_cached_size(start_mount, file
 
 
 @NEEDS_ROOT
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Linux returns the cached pages")
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="Linux returns the cached pages"
+)
 def test_read_of_an_expired_version_returns_no_short_count_to_an_unknown_caller(
     private_cluster, start_mount
 ):
     mount = start_mount(cluster=private_cluster, launcher=WITHOUT_PTRACE)
     with piecelog.connect(private_cluster.config) as client:
         file = client.create("/grid")
-        file.set_retention(window=1)
+        file.set_retention(window=0, history_bytes=0)
         file.write(0, b"x" * 8 * MIB)
         with (mount.path / "grid").open("rb", buffering=0) as stream:
             stream.read(1)
@@ -106,4 +108,5 @@ def test_read_of_an_expired_version_returns_no_short_count_to_an_unknown_caller(
                 file.truncate(0)
                 wait_until(lambda: is_expired(file, 1))
             with suppress(OSError):
-                assert len(stream.read(8 * MIB - 1)) == 8 * MIB - 1
+                if (byte_count := len(stream.read(8 * MIB - 1))) < 8 * MIB - 1:
+                    pytest.fail(f"the read returned only {byte_count} bytes")

@@ -229,3 +229,16 @@ def test_idle_sqlite_connections_continue(start_mount, file):
             assert reader.execute("select count(*) from t").fetchall() == [(row_count,)]
             mount.kill()
             path.stat()
+
+
+def test_process_with_a_lost_lock_cannot_open_its_file_again(start_mount, file):
+    """A second SQLite connection would rely on the lock of the first."""
+    file.write(0, b"data")
+    mount = start_mount()
+    path = mount.path / file.path[1:]
+    with open_failing(path, "rb", errno.ESTALE) as locked:
+        fcntl.lockf(locked, fcntl.LOCK_SH)
+        mount.kill()
+        with expect_error(errno.ESTALE):
+            path.read_bytes()
+        assert subprocess.check_output(["cat", path]) == b"data"

@@ -8,6 +8,7 @@ use futures::{StreamExt, TryFutureExt, stream};
 use piecelog_client::{File, FileKey, MAX_TIMEOUT, Version, VersionSelector};
 use serde::{Deserialize, Serialize};
 
+use crate::caller::thread_status::find_process_id;
 use crate::error::{Result, convert_attempt_error, repeat_attempts};
 use crate::files::Files;
 use crate::files::handles::{Access, OpenFile};
@@ -86,7 +87,7 @@ impl Files {
             let saved: SavedOpen = self.kernel.saved.find_value(key).expect("the key is listed");
             match self.held_files.add_hold(saved.file) {
                 Ok(hold) if !is_lost(saved.file) => opens.push((handle, saved, hold)),
-                _ => self.abandon_open(handle),
+                _ => self.abandon_open(handle, &saved),
             }
         }
         InheritedOpens(opens)
@@ -106,7 +107,7 @@ impl Files {
         let mut requests = OpenRequests::new();
         while let Some((handle, access, file, saved, hold)) = accesses.next().await {
             let Ok(access) = access else {
-                self.abandon_open(handle);
+                self.abandon_open(handle, &saved);
                 continue;
             };
             requests.insert(saved.request_id, (INodeNo(saved.number), handle));
@@ -149,9 +150,25 @@ impl Files {
             .sum()
     }
 
-    fn abandon_open(&self, handle: FileHandle) {
+    /// Fails while the process of `thread_id` has a lost open of the file `key`. SQLite takes one lock for
+    /// all descriptors of a process, so it would read through a new one without any.
+    pub(crate) fn check_lost_opens(&self, thread_id: u32, key: FileKey) -> Result<()> {
+        let saved = &self.kernel.saved;
+        let is_own_open = |handle| {
+            saved.find_value(StateKey::for_open(handle, OpenPart::Lost))
+                == Some((key, find_process_id(thread_id)))
+        };
+        let has_lost_open = saved.get_generation() > 0
+            && saved.list_handles(OpenPart::Lost).into_iter().any(is_own_open);
+        if has_lost_open { Err(Errno::ESTALE) } else { Ok(()) }
+    }
+
+    fn abandon_open(&self, handle: FileHandle, saved: &SavedOpen) {
         let key = StateKey::for_open(handle, OpenPart::File);
-        self.kernel.saved.save_value(StateKey::for_open(handle, OpenPart::Lost), &());
+        self.kernel.saved.save_value(
+            StateKey::for_open(handle, OpenPart::Lost),
+            &(saved.file, saved.process_id),
+        );
         self.kernel.saved.remove_values(key..=key);
     }
 
