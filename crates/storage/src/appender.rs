@@ -30,6 +30,15 @@ pub(crate) enum Destination {
     Segments,
 }
 
+/// Whether all pieces of a batch match their checksums.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Integrity {
+    Intact,
+    /// An empty batch follows in the same container, because recovery takes a mismatch in the last
+    /// batch for a torn write, and drops the piece.
+    Corrupt,
+}
+
 pub(crate) fn needs_volume(piece: &Piece, options: &StoreOptions) -> bool {
     piece.data.len() as u64 >= options.min_volume_piece_bytes || !fits_segment(piece)
 }
@@ -75,6 +84,7 @@ impl Appender {
         &mut self,
         pieces: &[Piece],
         destination: Destination,
+        integrity: Integrity,
     ) -> io::Result<Vec<StoredPiece>> {
         let Disk { options, scheduler, .. } = &*self.disk;
         let step = match self.priority {
@@ -103,8 +113,8 @@ impl Appender {
         loop {
             attempt_count += 1;
             let result = match is_for_volume {
-                true => self.volumes.append_batch(pieces, writeback).await,
-                false => self.segments.append_batch(pieces, writeback).await,
+                true => self.volumes.append_batch(pieces, writeback, integrity).await,
+                false => self.segments.append_batch(pieces, writeback, integrity).await,
             };
             let is_file_lost =
                 result.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::NotFound);

@@ -10,7 +10,7 @@ use std::time::Duration;
 use piecelog_proto::disks::WriteCause;
 use tokio::time::sleep;
 
-use crate::appender::{Appender, Destination, Priority};
+use crate::appender::{Appender, Destination, Integrity, Priority};
 use crate::catalog::{Container, ITEMS_PER_LOCK, SharedCatalog, list_containers};
 use crate::cleaning_policy::{select_destination, select_victims};
 use crate::disk::Disk;
@@ -129,7 +129,8 @@ impl Cleaner {
             .unzip();
         let mut moved_count = 0;
         while moved_count < pieces.len() {
-            for copy in appender.append_batch(&pieces[moved_count..], destination).await? {
+            let batch = &pieces[moved_count..];
+            for copy in appender.append_batch(batch, destination, Integrity::Intact).await? {
                 let mut catalog = self.catalog.lock();
                 if catalog.is_current(&originals[moved_count]) {
                     catalog.insert_piece(copy);

@@ -15,7 +15,7 @@ use tokio::time::{Instant, MissedTickBehavior};
 
 use crate::StoreOptions;
 use crate::appender::{
-    Appender, Destination, Priority, compute_disk_bytes, is_large, needs_volume,
+    Appender, Destination, Integrity, Priority, compute_disk_bytes, is_large, needs_volume,
 };
 use crate::catalog::SharedCatalog;
 use crate::disk::{Disk, is_out_of_resources, is_out_of_space};
@@ -305,7 +305,12 @@ impl Writer {
 
     /// Makes a prefix of `pieces` durable and visible, and returns its length.
     async fn commit_batch(&mut self, pieces: &[Piece], causes: &[PutCause]) -> io::Result<usize> {
-        let stored_pieces = self.appender.append_batch(pieces, Destination::Volumes).await?;
+        let integrity = match causes.contains(&PutCause::CorruptPart) {
+            true => Integrity::Corrupt,
+            false => Integrity::Intact,
+        };
+        let stored_pieces =
+            self.appender.append_batch(pieces, Destination::Volumes, integrity).await?;
         let mut catalog = self.catalog.lock();
         for (stored, piece, &cause) in izip!(&stored_pieces, pieces, causes) {
             let (actual, expected) = (stored.info.get_part_id(), piece.get_part_id());

@@ -13,6 +13,7 @@ use piecelog_runtime::{Task, Writeback};
 use piecelog_segment::{ALIGNMENT_BYTES, Durability, SegmentWriter, compute_batch_length};
 
 use super::record::{self, FooterEntry, MAX_ENTRY_BYTES};
+use crate::appender::Integrity;
 use crate::catalog::{ContainerState, SharedCatalog};
 use crate::disk::{Disk, RESERVED_FILE_COUNT};
 use crate::index::{ContainerId, StoredPiece};
@@ -41,10 +42,13 @@ pub(crate) struct OpenSegment {
 
 impl OpenSegment {
     /// Returns how many of `pieces` fit in the next batch. An empty segment takes at least one.
-    fn count_fitting_pieces(&self, pieces: &[Piece]) -> usize {
+    fn count_fitting_pieces(&self, pieces: &[Piece], integrity: Integrity) -> usize {
         let footer_bytes = self.footer.len() as u64 * MAX_ENTRY_BYTES;
         // The headers and padding of the batch and of the footer take less than three blocks.
-        let committed_bytes = self.writer.end_offset() + footer_bytes + 3 * ALIGNMENT_BYTES;
+        // An empty batch takes one.
+        let block_count = 3 + u64::from(integrity == Integrity::Corrupt);
+        let committed_bytes =
+            self.writer.end_offset() + footer_bytes + block_count * ALIGNMENT_BYTES;
         let mut batch_bytes = 0;
         let fitting_pieces = pieces.iter().take_while(|piece| {
             batch_bytes += record::compute_stored_bytes(piece.data.len() as u32);
@@ -77,18 +81,22 @@ impl SegmentAppender {
         &mut self,
         pieces: &[Piece],
         writeback: Writeback,
+        integrity: Integrity,
     ) -> io::Result<Vec<StoredPiece>> {
         loop {
             let mut segment = match self.segment.take() {
                 Some(segment) => segment,
                 None => self.open_segment().await?,
             };
-            let count = segment.count_fitting_pieces(pieces);
+            let count = segment.count_fitting_pieces(pieces, integrity);
             if count == 0 {
                 self.start_sealing(segment).await;
                 continue;
             }
-            let result = self.write_batch(&mut segment, &pieces[..count], writeback).await;
+            let mut result = self.write_batch(&mut segment, &pieces[..count], writeback).await;
+            if result.is_ok() && integrity == Integrity::Corrupt {
+                result = self.write_batch(&mut segment, &[], writeback).await.and(result);
+            }
             match result {
                 Ok(_) => self.segment = Some(segment),
                 Err(_) => {

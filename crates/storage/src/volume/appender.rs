@@ -11,6 +11,7 @@ use piecelog_runtime::{Task, Writeback};
 
 use super::lifecycle::OwnedVolume;
 use crate::Piece;
+use crate::appender::Integrity;
 use crate::catalog::{SharedCatalog, list_containers};
 use crate::cleaning_policy::select_reusable_volume;
 use crate::disk::{Disk, is_out_of_space};
@@ -37,6 +38,7 @@ impl VolumeAppender {
         &mut self,
         pieces: &[Piece],
         writeback: Writeback,
+        integrity: Integrity,
     ) -> io::Result<Vec<StoredPiece>> {
         let mut has_opened_volume = false;
         loop {
@@ -54,7 +56,7 @@ impl VolumeAppender {
                     }
                 }
             };
-            match volume.append_batch(pieces, writeback).await {
+            match volume.append_batch(pieces, writeback, integrity).await {
                 Ok(stored_pieces) if stored_pieces.is_empty() => self.start_sealing(volume),
                 Ok(stored_pieces) => {
                     if self.next_volume.is_none()

@@ -13,6 +13,7 @@ use super::format::{BLOCK_BYTES, get_block_offset};
 use super::recovery::VolumeLoader;
 use super::state::Volume;
 use crate::Piece;
+use crate::appender::Integrity;
 use crate::catalog::{ContainerState, SharedCatalog};
 use crate::disk::{Disk, is_out_of_resources, is_out_of_space};
 use crate::index::{ContainerId, StoredPiece};
@@ -126,9 +127,10 @@ impl OwnedVolume {
         &mut self,
         pieces: &[Piece],
         writeback: Writeback,
+        integrity: Integrity,
     ) -> io::Result<Vec<StoredPiece>> {
         let free_bytes = self.count_free_bytes();
-        let result = self.volume.append_batch(pieces, writeback).await;
+        let result = self.volume.append_batch(pieces, writeback, integrity).await;
         let mut catalog = self.catalog.lock();
         let container = catalog.get_container_mut(self.id);
         let written_bytes = free_bytes - self.count_free_bytes();

@@ -19,6 +19,7 @@ use super::format::{
 use super::free_space::FreeSpace;
 use super::layout::Layout;
 use crate::Piece;
+use crate::appender::Integrity;
 use crate::disk::Disk;
 use crate::index::{ContainerId, StoredPiece};
 
@@ -243,14 +244,18 @@ impl Volume {
         &mut self,
         pieces: &[Piece],
         writeback: Writeback,
+        integrity: Integrity,
     ) -> io::Result<usize> {
+        let needs_empty_batch = integrity == Integrity::Corrupt;
         let (mut writes, mut records) = (WriteList::default(), Vec::new());
         let mut header_size = MetadataSize::default();
         for piece in pieces {
             let (entry, mut size) = (Entry::new(piece.compute_info()), self.size);
             size.add_entry(&entry);
             header_size.add_entry(&entry);
-            let metadata_count = header_size.count_header_blocks() + size.count_sealing_blocks();
+            let metadata_count = header_size.count_header_blocks()
+                + usize::from(needs_empty_batch)
+                + size.count_sealing_blocks();
             if !self.free_space.has_space(piece.checksums.len(), metadata_count) {
                 break;
             }
@@ -261,6 +266,20 @@ impl Volume {
         if piece_count == 0 {
             return Ok(0);
         }
+        self.write_batch(records, writes, writeback).await?;
+        if needs_empty_batch {
+            self.write_batch(Vec::new(), WriteList::default(), writeback).await?;
+        }
+        Ok(piece_count)
+    }
+
+    /// Adds the header of `records` to `writes`, which has their chunks, and makes both durable.
+    async fn write_batch(
+        &mut self,
+        records: Vec<Record>,
+        mut writes: WriteList,
+        writeback: Writeback,
+    ) -> io::Result<()> {
         let mut header =
             codec::compact::encode(&Vec::from_iter(records.iter().map(|record| record.entry)));
         let entry_bytes = header.len();
@@ -281,7 +300,7 @@ impl Volume {
         self.file.write_ranges_and_sync(writes.writes, writeback).await?;
         self.file.check_linked()?;
         self.add_batch(records, &blocks, start + entry_bytes);
-        Ok(piece_count)
+        Ok(())
     }
 
     fn allocate_chunks(&mut self, piece: &Piece, writes: &mut WriteList) -> Vec<Row> {

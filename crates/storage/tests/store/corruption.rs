@@ -11,7 +11,7 @@ use piecelog_sim_platform::DiskFaults;
 use piecelog_storage::{PieceError, PieceStore, PutCause, StoreOptions};
 
 use crate::fixture::{
-    Fixture, Setup, build_copy_id, build_id, build_piece_with_length, get_error_kind,
+    Fixture, Setup, VOLUME_BYTES, build_copy_id, build_id, build_piece_with_length, get_error_kind,
     wait_for_cleaner,
 };
 
@@ -245,6 +245,38 @@ fn unverified_fragments_carry_checksums_that_expose_corruption() {
                 };
                 let chunks = range.file.read_at(range.offset, range.length).await.unwrap();
                 assert_eq!(verify_chunks(&chunks, checksums), is_intact);
+            }
+        });
+    }
+}
+
+/// Recovery drops a piece of the last batch that fails its checksums.
+#[test]
+fn a_moved_corrupt_part_survives_a_power_loss() {
+    for (setup, length) in [
+        (Setup::without_volumes(), 10_000),
+        (Setup::default(), 10_000),
+        (Setup::default(), 2 * VOLUME_BYTES as usize),
+    ] {
+        setup.run(1, async |mut fixture| {
+            let mut parts = Vec::new();
+            // Each round ends at another offset of a container, and the last one fills several.
+            for part_count in [1, 2, 150_000 / length + 1, 3 * VOLUME_BYTES as usize / length] {
+                for _ in 0..part_count {
+                    let mut part = build_piece_with_length(parts.len() as u64, length);
+                    part.data = [&[!part.data[0]], &part.data[1..]].concat().into();
+                    fixture.store.submit_put(part.clone(), PutCause::CorruptPart, Result::unwrap);
+                    fixture.store.flush().await;
+                    parts.push(part);
+                }
+                fixture.machine.cut_power();
+                fixture.restart_process().await;
+                assert!(!fixture.store.has_lost_pieces());
+                for part in &parts {
+                    let id = part.get_part_id();
+                    assert_eq!(fixture.store.read_piece(id).await.err(), Some(PieceError::Corrupt));
+                    assert!(fixture.store.read_corrupt_part(id).await.as_ref() == Ok(part));
+                }
             }
         });
     }
