@@ -5,7 +5,6 @@
 
 mod holder;
 mod releases;
-pub(crate) mod unanswered_changes;
 
 use std::collections::BTreeMap;
 use std::pin::Pin;

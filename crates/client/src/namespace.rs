@@ -2,7 +2,7 @@
 
 use futures::StreamExt;
 use futures::stream::{self, BoxStream};
-use piecelog_proto::log::{Consistency, GetFileStatus, MinimumState};
+use piecelog_proto::log::{Consistency, GetFileStatus, LeaseHandle, MinimumState};
 use piecelog_proto::namespace::{
     ChangeNamespace, ChangeOptions, DirectoryPage, EntryKind, ExpectedEntry, GetResultCount, Inode,
     ListDirectory, Location, Lookup, NamespaceChange, Precondition, ResolvedInode, WatchNamespace,
@@ -11,7 +11,6 @@ use piecelog_proto::namespace::{
 use piecelog_proto::{ErrorKind, GroupId, InodeId, Result, format_error};
 
 use crate::lease::classify_failed_change;
-use crate::locks::unanswered_changes::is_final_answer;
 use crate::path_resolution::check_deadline;
 use crate::publication::should_repeat_poll;
 use crate::{Client, RequiredLocks};
@@ -114,7 +113,7 @@ impl Client {
         change: NamespaceChange,
         options: ChangeOptions,
     ) -> Result<Inode> {
-        self.send_change(change, options, &RequiredLocks::default()).await
+        self.send_change(change, options, Vec::new()).await
     }
 
     /// Like [`Self::change_namespace_if`], but fails with `Fenced` if one of `locks` is revoked before
@@ -127,7 +126,8 @@ impl Client {
     ) -> Result<Inode> {
         let deadline = self.session.compute_deadline();
         loop {
-            match self.send_change(change.clone(), options.clone(), locks).await {
+            let leases = locks.list_leases().await?;
+            match self.send_change(change.clone(), options.clone(), leases).await {
                 Err(error) if error.kind == ErrorKind::Fenced => {
                     locks.prepare_repetition(deadline).await?;
                 }
@@ -226,9 +226,8 @@ impl Client {
         &self,
         change: NamespaceChange,
         options: ChangeOptions,
-        locks: &RequiredLocks,
+        leases: Vec<(GroupId, LeaseHandle)>,
     ) -> Result<Inode> {
-        let leases = locks.list_leases().await?;
         let (router, environment) = (self.router(), &self.session.environment);
         let deadline = self.session.compute_deadline();
         let known_result_count =
@@ -236,15 +235,7 @@ impl Client {
         let [high, low] = [(); 2].map(|()| u128::from(environment.generate_random()));
         let request_id = high << 64 | low;
         let request = ChangeNamespace { request_id, known_result_count, change, options, leases };
-        // The root group has no settlement, but applies the request at most once.
-        let mut unanswered = locks.track_change(GroupId::ROOT, || request.clone());
-        let result = router.call_group(GroupId::ROOT, &request, deadline).await;
-        if is_final_answer(&result)
-            || result.as_ref().is_err_and(|failure| !failure.may_have_applied)
-        {
-            unanswered.mark_answered();
-        }
-        result.map_err(classify_failed_change)
+        router.call_group(GroupId::ROOT, &request, deadline).await.map_err(classify_failed_change)
     }
 
     async fn wait_for_events(&self, after_revision: u64) -> Result<WatchResult> {

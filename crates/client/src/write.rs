@@ -14,9 +14,9 @@ use std::sync::Arc;
 use bytes::Bytes;
 use piecelog_proto::limits::MAX_FILE_BYTES;
 use piecelog_proto::log::{
-    Change, Commit, CommitRequest, CommitResult, LeaseHandle, RenewLease, RequestHeader,
+    Change, Commit, CommitRequest, CommitResult, LeaseHandle, RequestHeader,
 };
-use piecelog_proto::{ErrorKind, GroupId, Result, Version, format_error};
+use piecelog_proto::{GroupId, Result, Version, format_error};
 use tokio::time::Instant;
 
 use crate::lease::{Lease, LeaseError};
@@ -131,8 +131,10 @@ impl File {
     ) -> Result<CommitResult, LeaseError> {
         // Only a commit that requires locks can be declined, so no other copies its change.
         while !self.required_locks.is_empty() {
+            let leases = self.list_other_leases(lease).await?;
+            let build_request = self.prepare_request(change.clone(), None, leases);
             // The box keeps this rare request out of the future of every write.
-            match Box::pin(self.send_under_locks(lease, change.clone(), None, deadline)).await? {
+            match Box::pin(lease.send_request(deadline, build_request)).await?.0 {
                 Some(result) => return Ok(result),
                 None => self.required_locks.prepare_repetition(deadline).await?,
             }
@@ -142,33 +144,14 @@ impl File {
         result.ok_or_else(|| format_error!(Unavailable, "the log group declined the commit").into())
     }
 
-    /// Sends one commit that requires locks. Returns `None` if the log group declines it.
-    async fn send_under_locks(
-        &self,
-        lease: &Arc<Lease>,
-        change: Change,
-        inline_data: Option<Bytes>,
-        deadline: Instant,
-    ) -> Result<Option<CommitResult>, LeaseError> {
-        let mut leases = self.required_locks.list_leases().await?;
-        // The commit itself proves that `lease` is active.
-        leases.retain(|&other| other != (lease.group, lease.get_handle()));
-        let mut unanswered = None;
-        let build_request = |header: RequestHeader| {
-            let build_settlement = || RenewLease {
-                group: lease.group,
-                lease: header.lease,
-                settled: std::iter::once(header.sequence..header.sequence.next()).collect(),
-            };
-            unanswered = Some(self.required_locks.track_change(lease.group, build_settlement));
-            self.prepare_request(change, inline_data, leases)(header)
-        };
-        let result = lease.send_request(deadline, build_request).await;
-        if !matches!(&result, Err(LeaseError::Failed(error)) if error.kind == ErrorKind::OutcomeUnknown)
-        {
-            unanswered.iter_mut().for_each(|change| change.mark_answered());
+    /// Returns the leases of the required locks. A commit itself proves that its `lease` is active.
+    async fn list_other_leases(&self, lease: &Lease) -> Result<Vec<(GroupId, LeaseHandle)>> {
+        if self.required_locks.is_empty() {
+            return Ok(Vec::new());
         }
-        Ok(result?.0)
+        let mut leases = self.required_locks.list_leases().await?;
+        leases.retain(|&other| other != (lease.group, lease.get_handle()));
+        Ok(leases)
     }
 
     fn prepare_request(

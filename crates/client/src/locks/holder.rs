@@ -42,8 +42,6 @@ pub(super) struct Holder {
     pub(super) state: Mutex<State>,
     reclaim_lock: tokio::sync::Mutex<()>,
     pub(super) release_lock: tokio::sync::Mutex<()>,
-    /// The changes under these locks that nobody waits for, but that may still take effect.
-    pub(super) unanswered_change_count: tokio::sync::watch::Sender<usize>,
 }
 
 #[derive(Default)]
@@ -109,7 +107,6 @@ impl LockHolder {
             state: Mutex::default(),
             reclaim_lock: Default::default(),
             release_lock: Default::default(),
-            unanswered_change_count: Default::default(),
         }))
     }
 

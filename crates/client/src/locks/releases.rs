@@ -7,8 +7,7 @@ use std::pin::pin;
 use std::time::Duration;
 
 use piecelog_proto::log::locks::LockMode;
-use piecelog_proto::{ByteRange, ErrorKind, Result, format_error};
-use tokio::time::timeout_at;
+use piecelog_proto::{ByteRange, ErrorKind, Result};
 
 use super::LockHolder;
 use crate::lease::LeaseError;
@@ -69,18 +68,9 @@ impl LockHolder {
         self.0.file.session.environment.spawn(releases).detach();
     }
 
-    async fn wait_for_unanswered_changes(&self) -> Result<()> {
-        let mut count = self.0.unanswered_change_count.subscribe();
-        let deadline = self.0.file.session.compute_deadline();
-        timeout_at(deadline, count.wait_for(|&count| count == 0)).await.map(drop).map_err(|_| {
-            format_error!(Unavailable, "a change under the lock has no answer, so it stays held")
-        })
-    }
-
     /// Makes the log group hold no more in `range` than the owner does.
     pub(super) async fn send_releases(&self, range: &Range<u64>) -> Result<()> {
         while self.0.state.lock().unreleased.overlaps(range) {
-            self.wait_for_unanswered_changes().await?;
             let _guard = self.0.release_lock.lock().await;
             let lease = self.acquire_lease().await?;
             let (part, mode, number) = {

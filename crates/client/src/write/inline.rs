@@ -29,12 +29,9 @@ impl File {
         if lease.inline_retry_time.lock().is_some_and(|time| Instant::now() < time) {
             return Ok(None);
         }
-        let result = if self.required_locks.is_empty() {
-            let build_request = self.prepare_request(change, Some(data), Vec::new());
-            lease.send_request(deadline, build_request).await?.0
-        } else {
-            Box::pin(self.send_under_locks(lease, change, Some(data), deadline)).await?
-        };
+        let leases = self.list_other_leases(lease).await?;
+        let build_request = self.prepare_request(change, Some(data), leases);
+        let (result, _) = lease.send_request(deadline, build_request).await?;
         if result.is_none() {
             let delay = self.session.environment.add_jitter(DECLINE_BACKOFF);
             *lease.inline_retry_time.lock() = Some(Instant::now() + delay);

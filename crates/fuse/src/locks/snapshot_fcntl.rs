@@ -141,14 +141,6 @@ impl Locks {
         if open_file.is_snapshot() && self.table.has_holders(open_file.file.key()) {
             let version = fetch_latest_version(&open_file).await?;
             self.advance_pin(&open_file, version, Usage::Unread).await?;
-            // SQLite requests no lock for a second connection of its process. If the lock of the first
-            // is revoked, the pinned version may be part of another owner's transaction.
-            let holders = self.table.list_holders(open_file.file.key(), |request| {
-                !open_file.has_selected_version
-                    && request.kind == LockKind::Fcntl
-                    && Some(request.process_id) == open_file.process_id
-            });
-            RequiredLocks::from_iter(holders).confirm_locks().await.map_err(convert_error)?;
         }
         Ok(())
     }
