@@ -37,7 +37,8 @@ The rename of a directory is sent to all groups, but waits only for those with a
 output can still be published during its outage.
 
 **Cost.** A rename takes one root commit and one log commit in each group, instead of up to two root commits and two quorum checks for a file. This was not timed.
-The version in an entry had a second effect: `stat` or a pin of a renamed, unchanged file skipped the lookup that confirms its path. That lookup is back, as for any written file.
+The version in an entry had a second effect: `stat` or a pin of a renamed, unchanged file skipped the lookup that confirms its path. Without it, calls on a path
+that is replaced in every round trip never ended. The root leader therefore fetches that version after a rename, and keeps 65,536 of them as hints in its memory. A lost hint costs only the lookup.
 
 ## `PATH@SELECTOR` without a majority
 

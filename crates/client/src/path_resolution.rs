@@ -142,9 +142,11 @@ impl Client {
                 Err(error) if error.kind != ErrorKind::NotFound => return Err(error),
                 result => result,
             };
-            // The file had the version of its inode at the lookup, but a tag may be newer.
+            // A version that precedes the lookup needs no confirmation, but a tag may be newer.
             let seen_version = self.session.get_minimum_state(key, false).version;
-            if result.is_ok() && !reads_tags && seen_version == resolved.inode.modified.version {
+            let earlier_version =
+                resolved.earlier_version.max(Some(resolved.inode.modified.version));
+            if result.is_ok() && !reads_tags && Some(seen_version) == earlier_version {
                 return result;
             }
             // Only a majority can confirm `NotFound`.

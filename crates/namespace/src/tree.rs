@@ -111,7 +111,7 @@ impl DirectoryTree {
             return Err(describe_missing_entry(location));
         }
         let parent = record.entry.as_ref().map(|entry| entry.directory);
-        Ok(ResolvedInode { inode: record.inode, parent, rename_revision })
+        Ok(ResolvedInode { inode: record.inode, parent, rename_revision, earlier_version: None })
     }
 
     pub fn get_inode(&self, location: &Location) -> Result<Inode> {

@@ -185,6 +185,8 @@ pub struct ResolvedInode {
     pub parent: Option<InodeId>,
     /// The revision of the last rename of any inode on the path. See [`crate::log::RecordRename`].
     pub rename_revision: u64,
+    /// A version that the file had before the lookup, if the leader knows one from a recent rename.
+    pub earlier_version: Option<Version>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

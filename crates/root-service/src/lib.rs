@@ -18,6 +18,7 @@ mod rename_order;
 mod temporary_files;
 pub mod token;
 mod tokens;
+mod version_hints;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -80,6 +81,7 @@ pub struct RootService {
     log_disk_timers: IdleTimers<NodeId>,
     holder_timers: IdleTimers<u64>,
     recorded_renames: rename_order::RecordedRenames,
+    version_hints: version_hints::VersionHints,
     usage: Mutex<ClusterUsage>,
     /// What each node has reported in this term. The controller copies it into the map.
     reported_health: Mutex<BTreeMap<NodeId, NodeHealth>>,
@@ -106,6 +108,7 @@ impl RootService {
             disk_timers: IdleTimers::default(),
             holder_timers: IdleTimers::default(),
             recorded_renames: Default::default(),
+            version_hints: Default::default(),
             usage: Mutex::default(),
             reported_health: Mutex::default(),
             reported_format_versions: Mutex::default(),

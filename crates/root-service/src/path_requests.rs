@@ -6,8 +6,8 @@ use std::time::Duration;
 use piecelog_namespace::{AppliedChange, ChangeProgress, Namespace, NamespaceCommand};
 use piecelog_proto::namespace::{
     ChangeNamespace, DirectoryPage, FindPaths, GetResultCount, HoldFiles, Inode, ListDirectory,
-    Lookup, MAX_CHANGE_LEASES, MAX_FIND_FILES, MAX_HELD_FILES, MAX_PRECONDITIONS, ResolvedInode,
-    WatchNamespace, WatchResult,
+    Lookup, MAX_CHANGE_LEASES, MAX_FIND_FILES, MAX_HELD_FILES, MAX_PRECONDITIONS, NamespaceChange,
+    ResolvedInode, WatchNamespace, WatchResult,
 };
 use piecelog_proto::path::StorePath;
 use piecelog_proto::publication::MAX_POLL_TIMEOUT;
@@ -65,7 +65,16 @@ impl RootService {
                 return Ok(tree.look_up(&location)?);
             }
         }
-        Ok(self.query_latest(|state| state.namespace.tree.look_up(&location)).await??)
+        // Only a hint from before the quorum check is known to precede the lookup.
+        let hint_count = self.version_hints.get_record_count();
+        let look_up_with_hint = |state: &super::RootMachine| {
+            let resolved = state.namespace.tree.look_up(&location)?;
+            let file = resolved.inode.get_file();
+            let earlier_version =
+                file.and_then(|file| self.version_hints.find_version(file, hint_count));
+            Ok(ResolvedInode { earlier_version, ..resolved })
+        };
+        self.query_latest(look_up_with_hint).await?
     }
 
     async fn list_directory(
@@ -139,6 +148,11 @@ impl RootService {
                 break result?;
             }
         };
+        if let NamespaceChange::Rename { .. } = request.change
+            && let Some(file) = applied.inode.get_file()
+        {
+            self.fetch_version_hint(file).await;
+        }
         if let Some(file) = applied.unlinked_file {
             // The file must have its backup name, or refuse the writes of open handles.
             let decision = self.wait_until(|namespace| !namespace.has_intent(file));

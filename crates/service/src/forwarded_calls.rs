@@ -10,7 +10,9 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use piecelog_proto::control::{FinishVoterChange, GetGroupAssignment};
 use piecelog_proto::log::locks::FindLockConflict;
-use piecelog_proto::log::{CreateHistory, DeleteHistories, RecordRename, RenewLease};
+use piecelog_proto::log::{
+    CreateHistory, DeleteHistories, GetFileStatus, RecordRename, RenewLease,
+};
 use piecelog_proto::namespace::Lookup;
 use piecelog_proto::publication::{CloseTags, FindUntaggedFiles};
 use piecelog_proto::{GroupId, Request, Role, RpcError};
@@ -52,6 +54,7 @@ define_forwardable_requests!(
     FindLockConflict,
     FindUntaggedFiles,
     FinishVoterChange,
+    GetFileStatus,
     GetGroupAssignment,
     Lookup,
     RecordRename,

@@ -321,8 +321,7 @@ fn a_path_is_not_absent_while_a_replacement_is_undone() {
 
 #[test]
 fn a_call_on_a_continually_replaced_path_succeeds_or_times_out() {
-    // The lookups before and after the status are 4 s apart, and must find the same file.
-    for (interval_ms, expected) in [(4900, Ok(7)), (500, Err(ErrorKind::Unavailable))] {
+    for (interval_ms, expected) in [(2900, Ok(7)), (500, Err(ErrorKind::Unavailable))] {
         run_cluster(3, async move |cluster, client| {
             client.create("/file", false).await.unwrap().truncate(7).await.unwrap();
             let (reader, _machine) = connect_slow_client(cluster, "/file").await;
