@@ -153,6 +153,17 @@ impl Lease {
         self.send_with_settlement(deadline, build_request).await
     }
 
+    /// After any answer, a request with `sequence` that arrives later has no effect.
+    pub(crate) async fn settle_sequence(
+        &self,
+        sequence: Sequence,
+        deadline: Instant,
+    ) -> Result<(), CallError> {
+        let settled = compress_sequences(&mut [sequence]);
+        let request = RenewLease { group: self.group, lease: self.get_handle(), settled };
+        self.check_result(self.router.call_group(self.group, &request, deadline).await)
+    }
+
     async fn send_with_settlement<R: Request>(
         &self,
         deadline: Instant,

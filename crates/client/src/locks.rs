@@ -5,6 +5,7 @@
 
 mod holder;
 mod releases;
+mod sent_changes;
 
 use std::collections::BTreeMap;
 use std::pin::Pin;

@@ -2,13 +2,14 @@
 
 use futures::StreamExt;
 use futures::stream::{self, BoxStream};
-use piecelog_proto::log::{Consistency, GetFileStatus, LeaseHandle, MinimumState};
+use piecelog_proto::log::{Consistency, GetFileStatus, MinimumState};
 use piecelog_proto::namespace::{
     ChangeNamespace, ChangeOptions, DirectoryPage, EntryKind, ExpectedEntry, GetResultCount, Inode,
     ListDirectory, Location, Lookup, NamespaceChange, Precondition, ResolvedInode, WatchNamespace,
     WatchResult,
 };
 use piecelog_proto::{ErrorKind, GroupId, InodeId, Result, format_error};
+use piecelog_rpc::CallError;
 
 use crate::lease::classify_failed_change;
 use crate::path_resolution::check_deadline;
@@ -113,7 +114,7 @@ impl Client {
         change: NamespaceChange,
         options: ChangeOptions,
     ) -> Result<Inode> {
-        self.send_change(change, options, Vec::new()).await
+        self.send_change(change, options, &RequiredLocks::default()).await
     }
 
     /// Like [`Self::change_namespace_if`], but fails with `Fenced` if one of `locks` is revoked before
@@ -126,8 +127,7 @@ impl Client {
     ) -> Result<Inode> {
         let deadline = self.session.compute_deadline();
         loop {
-            let leases = locks.list_leases().await?;
-            match self.send_change(change.clone(), options.clone(), leases).await {
+            match self.send_change(change.clone(), options.clone(), locks).await {
                 Err(error) if error.kind == ErrorKind::Fenced => {
                     locks.prepare_repetition(deadline).await?;
                 }
@@ -226,8 +226,9 @@ impl Client {
         &self,
         change: NamespaceChange,
         options: ChangeOptions,
-        leases: Vec<(GroupId, LeaseHandle)>,
+        locks: &RequiredLocks,
     ) -> Result<Inode> {
+        let leases = locks.list_leases().await?;
         let (router, environment) = (self.router(), &self.session.environment);
         let deadline = self.session.compute_deadline();
         let known_result_count =
@@ -235,7 +236,31 @@ impl Client {
         let [high, low] = [(); 2].map(|()| u128::from(environment.generate_random()));
         let request_id = high << 64 | low;
         let request = ChangeNamespace { request_id, known_result_count, change, options, leases };
-        router.call_group(GroupId::ROOT, &request, deadline).await.map_err(classify_failed_change)
+        let client = self.clone();
+        let sent_change = locks
+            .record_change(move || client.clone().cancel_change(request_id, known_result_count));
+        let result = router.call_group(GroupId::ROOT, &request, deadline).await;
+        let result = result.map_err(classify_failed_change);
+        if !result.as_ref().is_err_and(|error| error.kind == ErrorKind::OutcomeUnknown)
+            && let Some(change) = sent_change
+        {
+            change.record_answer();
+        }
+        result
+    }
+
+    /// Gives `request_id` the result of a change that always fails, unless it has a result. The root
+    /// group then applies no attempt that arrives later.
+    async fn cancel_change(
+        self,
+        request_id: u128,
+        known_result_count: u64,
+    ) -> Result<(), CallError> {
+        let change = NamespaceChange::Remove { location: InodeId::ROOT.into() };
+        let (options, leases) = Default::default();
+        let request = ChangeNamespace { request_id, known_result_count, change, options, leases };
+        let deadline = self.session.compute_deadline();
+        self.router().call_group(GroupId::ROOT, &request, deadline).await.map(drop)
     }
 
     async fn wait_for_events(&self, after_revision: u64) -> Result<WatchResult> {

@@ -16,7 +16,7 @@ use piecelog_proto::limits::MAX_FILE_BYTES;
 use piecelog_proto::log::{
     Change, Commit, CommitRequest, CommitResult, LeaseHandle, RequestHeader,
 };
-use piecelog_proto::{GroupId, Result, Version, format_error};
+use piecelog_proto::{ErrorKind, GroupId, Result, Version, format_error};
 use tokio::time::Instant;
 
 use crate::lease::{Lease, LeaseError};
@@ -134,7 +134,7 @@ impl File {
             let leases = self.list_other_leases(lease).await?;
             let build_request = self.prepare_request(change.clone(), None, leases);
             // The box keeps this rare request out of the future of every write.
-            match Box::pin(lease.send_request(deadline, build_request)).await?.0 {
+            match Box::pin(self.send_under_locks(lease, deadline, build_request)).await? {
                 Some(result) => return Ok(result),
                 None => self.required_locks.prepare_repetition(deadline).await?,
             }
@@ -142,6 +142,31 @@ impl File {
         let build_request = self.prepare_request(change, None, Vec::new());
         let (result, _) = lease.send_request(deadline, build_request).await?;
         result.ok_or_else(|| format_error!(Unavailable, "the log group declined the commit").into())
+    }
+
+    /// Sends a commit that the release of the required locks cannot overtake.
+    async fn send_under_locks(
+        &self,
+        lease: &Arc<Lease>,
+        deadline: Instant,
+        build_request: impl FnOnce(RequestHeader) -> CommitRequest,
+    ) -> Result<Option<CommitResult>, LeaseError> {
+        let mut sent_change = None;
+        let record_request = |header: RequestHeader| {
+            let (lease, session, sequence) = (lease.clone(), self.session.clone(), header.sequence);
+            sent_change = self.required_locks.record_change(move || {
+                let (lease, deadline) = (lease.clone(), session.compute_deadline());
+                async move { lease.settle_sequence(sequence, deadline).await }
+            });
+            build_request(header)
+        };
+        let result = lease.send_request(deadline, record_request).await;
+        if !matches!(&result, Err(LeaseError::Failed(error)) if error.kind == ErrorKind::OutcomeUnknown)
+            && let Some(change) = sent_change
+        {
+            change.record_answer();
+        }
+        Ok(result?.0)
     }
 
     /// Returns the leases of the required locks. A commit itself proves that its `lease` is active.

@@ -112,6 +112,17 @@ def test_failed_lock_call_leaves_no_expired_lock(start_mount, tmp_path, lock_typ
                 wait_until(lambda: try_lock(other), timeout=20)
 
 
+def test_revoked_fcntl_lock_stops_new_pins_of_its_process(start_mount, tmp_path):
+    with open_on_two_mounts(start_mount, tmp_path, "2s") as (_, mount, stream, successor):
+        fcntl.lockf(stream, fcntl.LOCK_SH)
+        with pause_processes(mount.process.pid):
+            fcntl.lockf(successor, fcntl.LOCK_EX)
+        with expect_error(errno.ESTALE):
+            os.open(mount.path / "db", os.O_RDONLY)
+        set_lock(stream, fcntl.F_UNLCK)
+        assert (mount.path / "db").read_bytes() == b""
+
+
 def test_failed_unlock_is_repeated_and_keeps_a_later_lock(start_mount, tmp_path):
     with open_on_two_mounts(start_mount, tmp_path, "60s") as (cluster, _, stream, successor):
         fcntl.lockf(stream, fcntl.LOCK_SH)

@@ -187,6 +187,17 @@ def test_lost_lock_stops_the_changes_of_its_user(start_mount, file, lock):
     assert file.stat().version == 0
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a lost lock fences its whole user")
+def test_lost_lock_spares_an_unrelated_job(start_mount, file):
+    mount = start_mount()
+    path = mount.path / file.path[1:]
+    with open_failing(path, "wb", errno.ESTALE) as locked:
+        fcntl.flock(locked, fcntl.LOCK_EX)
+        mount.kill()
+        status = subprocess.call(["touch", path.with_name("output")], start_new_session=True)
+    assert status == 0
+
+
 def test_failed_write_still_fails_the_close(start_mount, file):
     mount = start_mount()
     with open_failing(mount.path / file.path[1:], "wb", errno.ESTALE) as stream:

@@ -13,6 +13,7 @@ use piecelog_proto::{ByteRange, ErrorKind, GroupId, LeaseId, Result, format_erro
 use piecelog_runtime::sync::Mutex;
 use rangemap::{RangeMap, RangeSet};
 
+use super::sent_changes::ChangeEnd;
 use crate::File;
 use crate::lease::{Lease, LeaseError};
 
@@ -54,6 +55,7 @@ pub(super) struct State {
     lease: Option<Arc<Lease>>,
     pub(super) is_revoked: bool,
     pub(super) process_id: u32,
+    pub(super) sent_changes: Vec<ChangeEnd>,
     /// The running requests whose results are still valid. A request that is absent must be repeated.
     requests: Vec<(u64, Range<u64>)>,
     last_request_number: u64,

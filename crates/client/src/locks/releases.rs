@@ -12,7 +12,7 @@ use piecelog_proto::{ByteRange, ErrorKind, Result};
 use super::LockHolder;
 use crate::lease::LeaseError;
 
-const RETRY_DELAY: Duration = Duration::from_millis(500);
+pub(super) const RETRY_DELAY: Duration = Duration::from_millis(500);
 
 /// Continues the releases of a holder in the background if any remain when it is dropped.
 struct ReleaseGuard<'a>(&'a LockHolder, Range<u64>);
@@ -71,6 +71,7 @@ impl LockHolder {
     /// Makes the log group hold no more in `range` than the owner does.
     pub(super) async fn send_releases(&self, range: &Range<u64>) -> Result<()> {
         while self.0.state.lock().unreleased.overlaps(range) {
+            self.wait_for_sent_changes().await?;
             let _guard = self.0.release_lock.lock().await;
             let lease = self.acquire_lease().await?;
             let (part, mode, number) = {

@@ -31,7 +31,10 @@ impl File {
         }
         let leases = self.list_other_leases(lease).await?;
         let build_request = self.prepare_request(change, Some(data), leases);
-        let (result, _) = lease.send_request(deadline, build_request).await?;
+        let result = match self.required_locks.is_empty() {
+            true => lease.send_request(deadline, build_request).await?.0,
+            false => Box::pin(self.send_under_locks(lease, deadline, build_request)).await?,
+        };
         if result.is_none() {
             let delay = self.session.environment.add_jitter(DECLINE_BACKOFF);
             *lease.inline_retry_time.lock() = Some(Instant::now() + delay);

@@ -141,6 +141,13 @@ impl Locks {
         if open_file.is_snapshot() && self.table.has_holders(open_file.file.key()) {
             let version = fetch_latest_version(&open_file).await?;
             self.advance_pin(&open_file, version, Usage::Unread).await?;
+            // The process reads this version under its existing lock, which may have been revoked.
+            let holders = self.table.list_holders(open_file.file.key(), |request| {
+                request.kind == LockKind::Fcntl
+                    && Some(request.process_id) == open_file.process_id
+                    && !open_file.has_selected_version
+            });
+            RequiredLocks::from_iter(holders).confirm_locks().await.map_err(convert_error)?;
         }
         Ok(())
     }

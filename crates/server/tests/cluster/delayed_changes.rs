@@ -1,4 +1,4 @@
-//! Changes of the namespace and commits that the network delays for longer than the lease of a lock.
+//! Changes of the namespace and commits that the network delays beyond the end of a lock.
 
 use std::time::Duration;
 
@@ -8,7 +8,7 @@ use piecelog_proto::{ErrorKind, Result};
 use tokio::time::{sleep, timeout};
 
 use crate::fixture::{read_text, run_cluster};
-use crate::lock_holders::lock_file;
+use crate::lock_holders::{RANGE, create_holder, lock_file};
 use crate::path_races::connect_slow_client;
 
 async fn remove_journal(client: &Client, locks: &RequiredLocks) -> Result<()> {
@@ -124,4 +124,36 @@ fn a_repeated_commit_returns_its_result_after_its_required_lease_has_ended() {
         assert_eq!(result.unwrap().offset, 0);
         assert_eq!(read_text(&observer).await.unwrap(), "once");
     });
+}
+
+/// The lock belongs to another client than the change, as if only the connection of the change were slow.
+#[test]
+fn an_unlock_does_not_overtake_a_dropped_change() {
+    for operation in ["truncate", "write", "remove"] {
+        run_cluster(3, async move |cluster, client| {
+            let database = client.create("/database", false).await.unwrap();
+            client.create("/journal", false).await.unwrap();
+            let (writer, machine) = connect_slow_client(cluster, "/journal").await;
+            let holder = create_holder(&database).await;
+            let locks = RequiredLocks::from_iter([holder.clone()]);
+            let journal = writer.open("/journal").await.unwrap().require_locks(locks.clone());
+            let send_change = async {
+                match operation {
+                    "truncate" => journal.truncate(0).await.map(drop),
+                    "write" => journal.write(0, "old".into()).await.map(drop),
+                    _ => remove_journal(&writer, &locks).await,
+                }
+            };
+            // A removal follows the query of the result count, which returns after 2 s.
+            let drop_delay = Duration::from_millis(if operation == "remove" { 2100 } else { 100 });
+            assert!(timeout(drop_delay, send_change).await.is_err());
+            holder.release_range(RANGE).await;
+            let _successor = lock_file(&database).await;
+            client.create("/journal", true).await.unwrap().write(0, "new".into()).await.unwrap();
+            cluster.simulation.network.set_added_latency(machine.host(), Duration::ZERO);
+            sleep(Duration::from_secs(5)).await;
+            let journal = client.open("/journal").await.unwrap();
+            assert_eq!(read_text(&journal).await.unwrap(), "new", "after a dropped {operation}");
+        });
+    }
 }

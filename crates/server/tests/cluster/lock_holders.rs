@@ -16,7 +16,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::fixture::{TestCluster, call_root, create_spec, read_text, run_cluster, run_unstarted};
 
-const RANGE: ByteRange = ByteRange { start: 0, end: 10 };
+pub const RANGE: ByteRange = ByteRange { start: 0, end: 10 };
 const OUTAGE: Duration = Duration::from_secs(30);
 
 fn build_request(range: ByteRange, mode: LockMode) -> RangeRequest {
@@ -24,7 +24,7 @@ fn build_request(range: ByteRange, mode: LockMode) -> RangeRequest {
 }
 
 /// Waits for an exclusive lock of `RANGE`.
-async fn create_holder(file: &File) -> LockHolder {
+pub async fn create_holder(file: &File) -> LockHolder {
     let holder = LockHolder::new(file, LockKind::Fcntl);
     let request = build_request(RANGE, LockMode::Exclusive);
     assert_eq!(holder.acquire_range(request, pending::<()>()).await, Ok(true));
