@@ -48,3 +48,7 @@ The table covers the first episode of 11 seeds, chosen for their slow convergenc
 **The check under load changed.** Seed 20 failed the momentary check with all four combinations of these two switches. That check passed on any one of 240 samples
 with a spread of 10 points, so it measured luck. `growth-under-load` now requires the same spread, by both measures, of the means of 40 consecutive samples.
 The episodes without clients keep the momentary check. The former planner was not run against the new check.
+
+An independent review rejected that replacement: the momentary check tested the released promise, and the former fault of seed 84 had means within 9 points too.
+The episode now requires both checks. Seeds 0 to 3 pass, and a search of 5 minutes that began with seed 20 found no failure, because other changes had shifted the timing.
+The planner has not changed since seed 20 failed, so other seeds probably still fail.

@@ -222,7 +222,8 @@ def test_killed_mount_exits_during_a_very_large_read(cluster, file, tmp_path):
         mount.kill()
         assert mount.wait(60) != 0
         reader.kill()
-        reader.wait(60)
+        # Without a successor, the read fails. It must not report the end of the file.
+        assert reader.wait(60) != 0
     finally:
         mount.kill()
         subprocess.run(["umount", "--force", "--lazy", tmp_path], check=True)

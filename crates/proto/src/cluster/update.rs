@@ -190,7 +190,8 @@ mod tests {
     fn a_recent_update_is_small_and_needs_its_base() {
         let maps = create_history(600);
         let update = maps[600].create_update(599).unwrap();
-        assert!(codec::encode(&update).len() < 1000);
+        let byte_count = codec::encode(&update).len();
+        assert!(byte_count < 550, "the update has {byte_count} bytes");
         assert_eq!(maps[598].apply_update(update), None);
     }
 }

@@ -230,8 +230,9 @@ fn a_restored_survivor_reuses_no_version() {
     }
 }
 
-#[test]
-fn a_block_level_copy_of_a_sole_voter_causes_no_deletion() {
+/// Runs `test` while the only running log node is a volume snapshot of a sole voter, from before
+/// "/file" got 100,000 bytes of 1.
+fn run_with_copy_of_sole_voter(test: impl AsyncFnOnce(&mut TestCluster) + 'static) {
     let mut spec = create_spec(6);
     for (index, node) in spec.nodes.iter_mut().enumerate() {
         node.roles = NodeRoles { log: index < 3, storage: index >= 3 };
@@ -246,19 +247,37 @@ fn a_block_level_copy_of_a_sole_voter_causes_no_deletion() {
         let image = cluster.machines[0].disk().clone_device();
         cluster.start_nodes(1..3).await;
         cluster.wait_until_ready().await;
-        let content = vec![1; 100_000];
         let file = cluster.connect_client().await.open("/file").await.unwrap();
-        file.append(content.clone().into()).await.unwrap();
+        file.append(vec![1; 100_000].into()).await.unwrap();
 
         (0..3).for_each(|index| cluster.cut_power(index));
         cluster.machines[0].disk().restore_device(image);
         cluster.start_nodes([0]).await;
         sleep(Duration::from_secs(120)).await;
+        test(cluster).await;
+    });
+}
+
+/// Known issue: nothing on the disk of the copy shows that the group has grown.
+#[test]
+#[should_panic(expected = "the copy serves an old version")]
+fn a_block_level_copy_of_a_sole_voter_serves_no_old_version() {
+    run_with_copy_of_sole_voter(async |cluster| {
+        let client = cluster.connect_client().await;
+        if let Ok(status) = async { client.open("/file").await?.stat().await }.await {
+            assert_eq!(status.size, 100_000, "the copy serves an old version");
+        }
+    });
+}
+
+#[test]
+fn a_block_level_copy_of_a_sole_voter_causes_no_deletion() {
+    run_with_copy_of_sole_voter(async |cluster| {
         cluster.cut_power(0);
         cluster.start_nodes(1..3).await;
         let snapshot = cluster.connect_client().await.pin("/file").await.unwrap();
         let data = snapshot.read(0, 100_000).await.expect("the acknowledged data is unreadable");
-        assert!(data == content);
+        assert!(data == vec![1; 100_000]);
     });
 }
 

@@ -1,6 +1,6 @@
 //! Fills the piece stores, and checks how the cluster uses its disks.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -108,11 +108,11 @@ impl Inspector {
         .await
     }
 
-    /// Waits until the utilizations are within [`MAX_SPREAD`], and the filler is fully redundant. Each
-    /// utilization is the mean of the samples within `window`, or the latest one if that is zero.
+    /// Waits until the utilizations are within [`MAX_SPREAD`], and the filler is fully redundant. That
+    /// must hold for one sample, and for the means of the samples within `window`.
     pub(crate) async fn check_balance(&self, cluster: &Cluster, window: Duration) -> Result<()> {
         let sample_count = (window.div_duration_f64(POLL_INTERVAL) as usize).max(1);
-        let samples = RefCell::new(Vec::new());
+        let (samples, has_balanced_sample) = (RefCell::new(Vec::new()), Cell::new(false));
         wait_until("the stores are balanced", async || {
             let map = self.fetch_map(cluster).await?;
             let statuses = self.fetch_storage_statuses().await?;
@@ -126,16 +126,13 @@ impl Inspector {
             }
             let mut samples = samples.borrow_mut();
             samples.push(sample);
+            if !has_balanced_sample.get() {
+                check_spread(&samples[samples.len() - 1..])
+                    .with_context(|| format!("no sample is balanced: {usages:?}"))?;
+                has_balanced_sample.set(super::check_map(&map, cluster).is_ok());
+            }
             let first_index = samples.len().checked_sub(sample_count).context("too few samples")?;
-            let [shares, lower_bounds, upper_bounds] = compute_means(&samples[first_index..]);
-            ensure!(
-                is_within_spread(&shares, &shares),
-                "the utilizations are {shares:.3?}: {usages:?}"
-            );
-            ensure!(
-                is_within_spread(&lower_bounds, &upper_bounds),
-                "the utilizations are between {lower_bounds:.3?} and {upper_bounds:.3?}"
-            );
+            check_spread(&samples[first_index..]).with_context(|| format!("{usages:?}"))?;
             super::check_map(&map, cluster)
         })
         .await?;
@@ -176,6 +173,16 @@ fn compute_means(samples: &[Vec<[f64; 3]>]) -> [Vec<f64>; 3] {
         };
         (0..samples[0].len()).map(compute_mean).collect()
     })
+}
+
+fn check_spread(samples: &[Vec<[f64; 3]>]) -> Result<()> {
+    let [shares, lower_bounds, upper_bounds] = compute_means(samples);
+    ensure!(is_within_spread(&shares, &shares), "the utilizations are {shares:.3?}");
+    ensure!(
+        is_within_spread(&lower_bounds, &upper_bounds),
+        "the utilizations are between {lower_bounds:.3?} and {upper_bounds:.3?}"
+    );
+    Ok(())
 }
 
 fn is_within_spread(lower_bounds: &[f64], upper_bounds: &[f64]) -> bool {

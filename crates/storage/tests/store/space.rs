@@ -410,8 +410,10 @@ fn a_full_disk_moves_pieces_for_their_dead_chunks_only_if_that_gains_space() {
     for (length, chunk_count, max_percent) in [(5000, 1, 91), (40_000, 5, 50)] {
         run_with_full_segments(length, async |mut fixture| {
             // The last puts of the setup may have left a sparse segment, which has no dead chunk.
-            let piece_count = fixture.expected.len() as u64;
-            fixture.store.delete_pieces((piece_count..piece_count + 16).map(build_id));
+            if length == 5000 {
+                let piece_count = fixture.expected.len() as u64;
+                fixture.store.delete_pieces((piece_count..piece_count + 16).map(build_id));
+            }
             for _ in 0..3 {
                 let numbers = 0..fixture.expected.len() as u64;
                 numbers.for_each(|number| fixture.release_chunks(number, 0..chunk_count));
