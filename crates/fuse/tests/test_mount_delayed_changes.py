@@ -8,9 +8,11 @@ import re
 import signal
 import socket
 import struct
+import subprocess
+import sys
 import threading
 import tomllib
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import ExitStack, contextmanager, nullcontext, suppress
 
 import pytest
@@ -237,6 +239,57 @@ def test_delayed_commit_under_an_expired_lock_has_no_effect(
             journal.close()
     assert (other_mount.path / name).read_bytes() == b"new"
     assert result.exception().errno in (errno.ESTALE, errno.EIO)
+
+
+CHANGE_UNDER_LOCK = """import fcntl, os, sys
+lock, data = (os.open(path, os.O_RDWR) for path in sys.argv[1:3])
+fcntl.flock(lock, fcntl.LOCK_EX)
+input("locked\\n")
+exec(sys.argv[3])"""
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "os.write(data, b'x')",
+        "os.write(data, bytes(100_000))",
+        "os.ftruncate(data, 0)",
+        "os.unlink(sys.argv[2])",
+    ],
+    ids=["inline", "upload", "truncate", "unlink"],
+)
+def test_delayed_change_of_a_killed_holder_precedes_its_unlock(start_mount, tmp_path, statement):
+    def write_under_lock():
+        with (other_mount.path / "lock").open("rb") as lock:
+            fcntl.flock(lock, fcntl.LOCK_EX)
+            (other_mount.path / "data").write_bytes(b"new")
+
+    proxy = CommitDelayingProxy()
+    proxy.COMMITS, proxy.RENEW_LEASE = (*proxy.COMMITS, proxy.CHANGE_NAMESPACE), None
+    with run_proxied_cluster(tmp_path / "cluster", proxy, "60s") as cluster:
+        mount, other_mount = start_delayed_mount(cluster, start_mount), start_mount(cluster=cluster)
+        paths = [mount.path / "lock", mount.path / "data"]
+        for path in paths:
+            path.write_bytes(b"old")
+        command = [sys.executable, "-c", CHANGE_UNDER_LOCK, *paths, statement]
+        pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
+        with subprocess.Popen(command, 0, **pipes) as holder, ThreadPoolExecutor() as executor:
+            try:
+                holder.stdout.readline()
+                proxy.armed.set()
+                holder.stdin.write(b"\n")
+                assert proxy.held.wait(TIMEOUT_SECONDS)
+                holder.kill()
+                holder.wait(TIMEOUT_SECONDS)
+                successor = executor.submit(write_under_lock)
+                # The lock may be granted before or after the delayed request arrives.
+                wait([successor], 3)
+            finally:
+                holder.kill()
+                proxy.released.set()
+            successor.result(TIMEOUT_SECONDS)
+        assert proxy.answered.wait(TIMEOUT_SECONDS)
+        assert (other_mount.path / "data").read_bytes() == b"new"
 
 
 def test_shared_lock_fails_if_it_expires_before_it_pins_a_version(

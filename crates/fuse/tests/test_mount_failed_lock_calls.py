@@ -186,3 +186,23 @@ def test_delayed_failed_lock_call_keeps_a_later_lock(start_mount, tmp_path, lock
             with expect_error(errno.EAGAIN):
                 fcntl.lockf(successor, fcntl.LOCK_SH | fcntl.LOCK_NB, 1, 1)
             (mounts[0].path / "other").touch()
+
+
+def test_second_connection_under_a_revoked_lock_reads_no_uncommitted_data(start_mount, tmp_path):
+    with (
+        open_on_two_mounts(start_mount, tmp_path, "2s") as (_, mount, stream, other),
+        connect_databases(stream.name, other.name) as (connection, successor),
+    ):
+        connection.executescript("insert into t values(0); begin")
+        assert connection.execute("select x from t").fetchall() == [(0,)]
+        with pause_processes(mount.process.pid):
+            successor.executescript("pragma busy_timeout=60000; begin exclusive")
+        # The small cache makes SQLite write the pages before the commit.
+        successor.execute("pragma cache_size=1")
+        successor.execute("update t set x = 1")
+        successor.execute("create table padding as select zeroblob(100000)")
+        with (
+            pytest.raises(sqlite3.OperationalError),
+            closing(sqlite3.connect(f"file:{stream.name}?mode=ro", uri=True)) as reader,
+        ):
+            reader.execute("select x from t").fetchall()
