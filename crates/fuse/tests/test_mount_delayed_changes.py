@@ -149,11 +149,13 @@ def run_proxied_cluster(directory, proxy, lease_timeout="2s"):
             path.write_text(f'listen_address = "{host}:{target[1]}"\n{text}')
             cluster.proxy.start_listener((host, int(port)), target)
     cluster.start()
-    yield cluster
-    cluster.stop()
-    for listener in cluster.proxy.listeners:
-        listener.shutdown(socket.SHUT_RDWR)
-        listener.close()
+    try:
+        yield cluster
+    finally:
+        cluster.stop()
+        for listener in cluster.proxy.listeners:
+            listener.shutdown(socket.SHUT_RDWR)
+            listener.close()
 
 
 @pytest.mark.parametrize("operation", ["unlink", "rename"])

@@ -83,6 +83,33 @@ fn a_lagging_root_replica_gives_no_version_from_after_a_file_lost_its_path() {
     }
 }
 
+/// Known issue: lookups show a rename before the log group of its file has recorded it.
+#[test]
+#[should_panic(expected = "the path never had that version")]
+fn a_lagging_root_replica_gives_no_version_from_after_an_unacknowledged_rename() {
+    run_with_separate_log_group(async |cluster, client, log_indexes| {
+        let root_indexes = Vec::from_iter((0..6).filter(|index| !log_indexes.contains(index)));
+        client.create("/old", false).await.unwrap();
+        let reader = cluster.connect_client().await;
+        sleep(Duration::from_secs(2)).await;
+        cluster.shut_down_node(root_indexes[0]).await;
+        for &root_index in &root_indexes[1..] {
+            for &log_index in &log_indexes {
+                let [root, log] =
+                    [root_index, log_index].map(|index| cluster.machines[index].host());
+                cluster.simulation.network.set_link_blocked(root, log, true);
+            }
+        }
+        let error = client.rename("/old", "/new", false).await.unwrap_err();
+        assert_eq!(error.kind, ErrorKind::OutcomeUnknown);
+        let version = client.open("/new").await.unwrap().truncate(7).await.unwrap();
+        root_indexes[1..].iter().for_each(|&index| cluster.cut_power(index));
+        cluster.start_nodes([root_indexes[0]]).await;
+        let result = read_stale_path(&reader, "/old").await;
+        assert_ne!(result, Ok(version), "the path never had that version");
+    });
+}
+
 #[test]
 fn a_rename_waits_only_for_the_log_groups_of_its_files() {
     run_with_separate_log_group(async |cluster, client, log_indexes| {
