@@ -9,6 +9,7 @@ use anyhow::{Context, ensure};
 use clap::{Args, ValueEnum};
 use futures::future::try_join_all;
 use piecelog_proto::duration::parse_duration;
+use rustix::process::{getpid, set_child_subreaper};
 use tempfile::TempDir;
 
 use crate::child_process::ChildProcess;
@@ -69,6 +70,8 @@ impl InterfaceRecorder {
         time_source: &TimeSource,
         lease_timeout: Duration,
     ) -> anyhow::Result<Self> {
+        // The proxy cuts off a recorder's children, so the successor of a killed mount must become one.
+        set_child_subreaper(Some(getpid()))?;
         let directory = tempfile::tempdir()?;
         let config_path = piecelog_client::find_config_path(arguments.config.as_deref())?;
         let mut command = Command::new("python3");
