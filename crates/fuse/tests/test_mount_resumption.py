@@ -56,6 +56,23 @@ def test_descriptors_continue(start_mount, client, file, signal_number):
         assert os.pread(unlinked.fileno(), MIB, 0) == b"unlinked"
 
 
+def test_running_write_under_a_lost_lock_has_an_unknown_outcome(private_cluster, start_mount):
+    mount = start_mount(cluster=private_cluster)
+    with (mount.path / "grid").open("wb", buffering=0) as stream, ThreadPoolExecutor() as executor:
+        fcntl.flock(stream, fcntl.LOCK_EX)
+        stream.write(b"1")
+        with pause_cluster(private_cluster):
+            call = submit_blocked_call(executor, stream.write, b"2")
+            assert not wait([call], 1).done
+            mount.kill()
+        with expect_error(errno.EIO):
+            call.result()
+        with expect_error(errno.ESTALE):
+            stream.write(b"3")
+        with suppress(OSError):
+            stream.close()
+
+
 def test_calls_that_wait_for_the_cluster_continue(private_cluster, start_mount):
     mount = start_mount(cluster=private_cluster)
     (mount.path / "grid").write_bytes(b"x" * 8 * MIB)
@@ -179,6 +196,8 @@ def test_lost_lock_stops_the_changes_of_its_user(start_mount, file, lock):
             lock(locked, fcntl.LOCK_EX)
             for _ in range(2):
                 mount.kill()
+                # A write that the killed process has received would have an unknown outcome.
+                os.statvfs(mount.path)
                 for change in (lambda: locked.write(b"x"), path.with_name("journal").touch):
                     with expect_error(errno.ESTALE):
                         change()

@@ -28,7 +28,7 @@ use piecelog_proto::namespace::{self, ExpectedEntry};
 
 use crate::caller::helper_threads::is_own_thread;
 use crate::caller::system_call::MAX_REQUEST_BYTES;
-use crate::dispatch::resumption::{Resumption, get_request_id, is_resent};
+use crate::dispatch::resumption::{Resumption, convert_resent_refusal, get_request_id, is_resent};
 use crate::error::Result;
 use crate::files::Files;
 use crate::files::handles::OpenFile;
@@ -366,7 +366,8 @@ impl AsyncFilesystem for Dispatcher {
         flags: OpenFlags,
         _: Option<LockOwner>,
     ) -> Result<u32> {
-        let open_file = self.files.opens.get_item(handle)?;
+        let convert_refusal = |error| convert_resent_refusal(context, error);
+        let open_file = self.files.opens.get_item(handle).map_err(convert_refusal)?;
         let (length, is_append) = (data.len() as u32, flags.0 & libc::O_APPEND != 0);
         let bind_file = || {
             self.check_lost_locks(context)?;
@@ -381,7 +382,8 @@ impl AsyncFilesystem for Dispatcher {
             is_append,
             cached_size: self.files.find_cached_size(open_file.file.key(), number)?,
         };
-        open_file.get_writer().ok_or(Errno::EBADF)?.write_part(bind_file, part).await?;
+        let writer = open_file.get_writer().ok_or(Errno::EBADF)?;
+        writer.write_part(bind_file, part).await.map_err(convert_refusal)?;
         let end = offset + u64::from(length);
         self.files.record_write(open_file.file.key(), number, end).await;
         self.files.refresh_process(&open_file, if is_append { u64::MAX } else { end }).await;
@@ -440,8 +442,11 @@ impl AsyncFilesystem for Dispatcher {
         length: u64,
         _: CopyFileRangeFlags,
     ) -> Result<u64> {
-        let (source, target) =
-            (self.files.opens.get_item(source)?, self.files.opens.get_item(target)?);
+        let get_open = |handle| {
+            let open_file = self.files.opens.get_item(handle);
+            open_file.map_err(|error| convert_resent_refusal(context, error))
+        };
+        let (source, target) = (get_open(source)?, get_open(target)?);
         let range = ByteRange::new(source_offset, source_offset.saturating_add(length));
         let bound_target = self.locks.bind_change(context.uid(), &target.file);
         let copy = async {

@@ -53,6 +53,11 @@ pub(crate) fn is_resent(context: &RequestContext) -> bool {
     context.request_id().0 & RESENT_FLAG != 0
 }
 
+/// `ESTALE` means that a change had no effect, but the predecessor may have stored a resent one.
+pub(crate) fn convert_resent_refusal(context: &RequestContext, error: Errno) -> Errno {
+    if error == Errno::ESTALE && is_resent(context) { Errno::EIO } else { error }
+}
+
 impl Dispatcher {
     /// Must precede each lock request through `handle`.
     pub(crate) fn save_lock(
