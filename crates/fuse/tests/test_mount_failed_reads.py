@@ -25,6 +25,17 @@ def test_failed_read_returns_no_short_count_and_keeps_the_position(private_clust
         assert stream.tell() == 1
 
 
+def test_failed_readahead_does_not_keep_a_closed_file_open(private_cluster, start_mount):
+    mount = start_mount("--timeout", "2s", cluster=private_cluster)
+    with piecelog.connect(private_cluster.config) as client:
+        client.create("/grid").write(0, b"x" * 8 * MIB)
+    with (mount.path / "grid").open("rb", buffering=0) as stream:
+        private_cluster.stop()
+        os.posix_fadvise(stream.fileno(), 4 * MIB, MIB, os.POSIX_FADV_WILLNEED)
+    mount.terminate()
+    assert mount.process.wait(60) == 0
+
+
 def test_failed_vectored_read_returns_no_short_count(private_cluster, start_mount):
     def assert_failure(stream, offset):
         buffers = [bytearray(1), bytearray(4 * MIB)]

@@ -333,10 +333,16 @@ impl AsyncFilesystem for Dispatcher {
         let data = loop {
             match open_file.read_range(&file, caller, is_direct, offset, size.into()).await {
                 Err(error) if open_file.is_snapshot() => {
-                    let size = open_file.fetch_status().await?.size;
-                    let stop = self.files.fail_whole_read(context.pid(), number, size, error).await;
+                    let file_size = open_file.fetch_status().await?.size;
+                    let stop =
+                        self.files.fail_whole_read(context.pid(), number, file_size, error).await;
+                    // After failed readahead, the kernel requests each page again. It keeps a closed
+                    // file open until then.
+                    let is_abandoned_readahead = !is_direct
+                        && size as usize > rustix::param::page_size()
+                        && open_file.has_closed_descriptor.load(Ordering::SeqCst);
                     // A short count would look like the end of the file, so such a read has no timeout.
-                    if stop.is_some() || error != Errno::ETIMEDOUT {
+                    if stop.is_some() || error != Errno::ETIMEDOUT || is_abandoned_readahead {
                         return Err(error);
                     }
                 }
