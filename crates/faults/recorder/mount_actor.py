@@ -61,8 +61,13 @@ def allow_copy_refusal(source: int) -> Iterator[None]:
 
 
 def record_copy(operation: Operation, source: int, target: int, offset: int, length: int) -> None:
-    with allow_copy_refusal(source):
-        byte_count = os.copy_file_range(source, target, length, offset, 0)
+    try:
+        with allow_copy_refusal(source):
+            byte_count = os.copy_file_range(source, target, length, offset, 0)
+    except OSError as error:
+        if error.errno == errno.ESTALE:
+            raise OSError(errno.EIO, "a lost lock has refused the change of the target") from error
+        raise
     operation.mark_end()
     require_running_mount(source)
     operation.set_reply(None, read_fully(target, 0, byte_count))
