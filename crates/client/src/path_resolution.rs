@@ -25,8 +25,8 @@ impl Client {
         allow_stale: bool,
         operation: impl Fn(FileKey) -> F,
     ) -> Result<T> {
-        let inode = self.lookup_entry(path, allow_stale).await?;
-        let location = Location::parse(path)?;
+        let location = self.locate_file(path).await?;
+        let inode = self.resolve_file_location(&location, allow_stale).await?.inode;
         self.retry_while_replaced(&location, get_file_key(&location, inode)?, operation).await
     }
 
@@ -70,7 +70,7 @@ impl Client {
             let open = |key| async move {
                 self.attach_file(key, 0).pin_if_possible(selector.clone(), true).await
             };
-            let location = self.locate_file(path, true).await?;
+            let location = self.locate_file(path).await?;
             self.run_until_confirmed(&location, reads_tags, true, open).await
         })
         .await
@@ -83,7 +83,7 @@ impl Client {
         reads_tags: bool,
         operation: impl Fn(FileKey) -> F,
     ) -> Result<T> {
-        self.run_on_location(&self.locate_file(path, false).await?, reads_tags, operation).await
+        self.run_on_location(&self.locate_file(path).await?, reads_tags, operation).await
     }
 
     /// Like [`Self::run_on_confirmed_path`], for any location.
@@ -119,12 +119,27 @@ impl Client {
     }
 
     /// Parses `path`. One with a final slash names no file, so it gives the error of its lookup.
-    async fn locate_file(&self, path: &str, allow_stale: bool) -> Result<Location> {
+    async fn locate_file(&self, path: &str) -> Result<Location> {
         let location = Location::parse(path)?;
         if path.ends_with('/') {
-            get_file_key(&location, Box::pin(self.lookup_entry(path, allow_stale)).await?)?;
+            get_file_key(&location, Box::pin(self.lookup_entry(path, false)).await?)?;
         }
         Ok(location)
+    }
+
+    /// Like [`Self::resolve_location`], for a caller to which a directory is an error. Only a majority
+    /// can give an error (I3).
+    async fn resolve_file_location(
+        &self,
+        location: &Location,
+        allow_stale: bool,
+    ) -> Result<ResolvedInode> {
+        let resolved = self.resolve_location(location, allow_stale).await?;
+        if !allow_stale || !resolved.inode.is_directory() {
+            return Ok(resolved);
+        }
+        get_file_key(location, Box::pin(self.send_lookup(location, None)).await?.inode)?;
+        Box::pin(self.resolve_location(location, true)).await
     }
 
     async fn run_until_confirmed<T, F: Future<Output = Result<T>>>(
@@ -135,7 +150,7 @@ impl Client {
         operation: impl Fn(FileKey) -> F,
     ) -> Result<T> {
         let deadline = self.session.compute_deadline();
-        let mut resolved = self.resolve_location(location, allow_stale).await?;
+        let mut resolved = self.resolve_file_location(location, allow_stale).await?;
         loop {
             let key = get_file_key(location, resolved.inode)?;
             let result = match operation(key).await {
@@ -163,8 +178,11 @@ impl Client {
             }
             check_deadline(location, deadline)?;
             // Only a stale lookup excludes the versions from before the new file had `location`.
-            resolved =
-                if allow_stale { self.resolve_location(location, true).await? } else { current };
+            resolved = if allow_stale {
+                self.resolve_file_location(location, true).await?
+            } else {
+                current
+            };
         }
     }
 

@@ -83,6 +83,25 @@ fn a_lagging_root_replica_gives_no_version_from_after_a_file_lost_its_path() {
     }
 }
 
+#[test]
+fn a_lagging_root_replica_does_not_report_a_replaced_directory() {
+    run_with_separate_log_group(async |cluster, client, log_indexes| {
+        let root_indexes = Vec::from_iter((0..6).filter(|index| !log_indexes.contains(index)));
+        client.create_directory("/grid", false).await.unwrap();
+        let reader = cluster.connect_client().await;
+        assert_eq!(read_stale_path(&reader, "/grid").await, Err(ErrorKind::IsADirectory));
+        sleep(Duration::from_secs(2)).await;
+        cluster.shut_down_node(root_indexes[0]).await;
+        client.remove("/grid").await.unwrap();
+        client.create("/grid", false).await.unwrap();
+        root_indexes[1..].iter().for_each(|&index| cluster.cut_power(index));
+        cluster.start_nodes([root_indexes[0]]).await;
+        assert!(reader.lookup_entry("/grid", true).await.unwrap().is_directory());
+        assert_eq!(read_stale_path(&reader, "/grid").await, Err(ErrorKind::Unavailable));
+        assert_eq!(reader.open_stale("/grid").await.unwrap_err().kind, ErrorKind::Unavailable);
+    });
+}
+
 /// Known issue: lookups show a rename before the log group of its file has recorded it.
 #[test]
 #[should_panic(expected = "the path never had that version")]
