@@ -13,12 +13,13 @@ import sys
 from collections.abc import Callable
 from pathlib import Path
 
-from measurement import machines
+from measurement import data_plane, machines, rows
 from measurement.cluster import run_cluster
 from measurement.figures import Figures, format_tables
-from measurement.rows import ROWS, Run
+from measurement.rows import Run
 
 LOAD_OPTIONS = ["rate", "warmup", "duration"]
+ROWS = rows.ROWS | data_plane.ROWS
 
 
 def compare_binaries(arguments: argparse.Namespace) -> int:
@@ -36,13 +37,16 @@ def compare_binaries(arguments: argparse.Namespace) -> int:
         workload = f"{row.workload} {format_overrides(arguments, row.workload)}"
         options = f"{row.cluster_options} {arguments.cluster_options}"
         try:
-            with run_cluster(path, options, arguments.data_directory) as cluster:
+            with run_cluster(
+                path, options, arguments.data_directory or row.data_directory
+            ) as cluster:
                 run = Run(cluster, workload, offsets, arguments.quiet_seconds, output_path)
                 figures = row.measure(run)
         except (OSError, RuntimeError, subprocess.CalledProcessError) as error:
             print(f"{label} failed: {error}", file=sys.stderr)
             figures = {"errors": 1}
-        print(format_tables({label: [figures]}), file=sys.stderr)
+        if arguments.repeats * len(arguments.offsets) * len(arguments.binaries) > 1:
+            print(format_tables({label: [figures]}), file=sys.stderr)
         results.setdefault(label, []).append(figures)
     print(f"\n{format_tables(results)}")
     return int(any(run["errors"] for runs in results.values() for run in runs))
@@ -89,7 +93,9 @@ def create_parser() -> argparse.ArgumentParser:
             name, type=create_list_parser(choices), default=choices, help=help_text
         )
     compare.add_argument("--repeats", type=int, default=3, help="default: 3")
-    compare.add_argument("--data-directory", type=Path, help="default: the temporary directory")
+    compare.add_argument(
+        "--data-directory", type=Path, help="default: the row's, or the temporary directory"
+    )
     compare.add_argument("--output", type=Path, help="a directory for each run's samples")
     compare.add_argument(
         "--quiet-seconds",

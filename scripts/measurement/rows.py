@@ -51,8 +51,12 @@ class Run:
     def take_sample(self) -> Sample:
         return sample_local_cluster(self.cluster)
 
-    def run_workload(self, take_sample: Callable[[], Sample]) -> tuple[Report, list[Sample]]:
-        options = f"--offsets {self.offsets} --keep-files --directory {BENCHMARK_DIRECTORY}"
+    def run_workload(
+        self, take_sample: Callable[[], Sample], keep_files: bool = True
+    ) -> tuple[Report, list[Sample]]:
+        options = f"--offsets {self.offsets}"
+        if keep_files:
+            options += f" --keep-files --directory {BENCHMARK_DIRECTORY}"
         arguments = split_options(f"bench {self.workload} {options}")
         report, samples = run_benchmark(self.cluster.build_client_command(*arguments), take_sample)
         if self.output_path:
@@ -87,18 +91,21 @@ def compute_total_cost(start: Sample, end: Sample, user_bytes: float) -> Figures
 
 
 def measure_steady_load(run: Run) -> Figures:
-    """Of several rates, returns the highest with a p99 within `MAX_P99_MS`, or else the first."""
     report, samples = run.run_workload(
         lambda: run.take_sample() | sample_files(run.cluster, BENCHMARK_DIRECTORY)
     )
     intervals = report.get("intervals") or [report]
     results = [describe_steady_load(item, [samples], [samples], samples) for item in intervals]
+    return select_best_rate(results) | count_failures(report)
+
+
+def select_best_rate(results: list[Figures]) -> Figures:
+    """Of several rates, returns the highest with a p99 within `MAX_P99_MS`, or else the first."""
     if len(results) > 1:
         lines = {f"interval {index}": [figures] for index, figures in enumerate(results)}
         print(format_tables(lines), file=sys.stderr)
     passed = [figures for figures in results if figures["p99_ms"] <= MAX_P99_MS]
-    best = max(passed, key=lambda figures: figures["writes/s"], default=results[0])
-    return best | count_failures(report)
+    return max(passed, key=lambda figures: figures["writes/s"], default=results[0])
 
 
 def measure_pulsed_load(run: Run) -> Figures:
@@ -191,6 +198,8 @@ class Row:
     cluster_options: str = ""
     # The arguments of `piecelog bench`.
     workload: str = ""
+    # The default of `--data-directory`.
+    data_directory: Path | None = None
 
 
 SHORT_RETENTION = "--retention 5s --history-size 16MiB"

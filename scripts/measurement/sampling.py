@@ -37,14 +37,19 @@ class NodeProcess:
     process_id: int
     data_directory: Path
     metrics_address: str
+    is_log_only: bool = False
 
 
 def sample_nodes(nodes: list[NodeProcess]) -> Sample:
     """Returns the totals of `nodes`, whose data directories must share one block device."""
     sample = defaultdict(float, sample_device(nodes[0].data_directory), time=time.time())
     for node in nodes:
-        sample["cpu_seconds"] += measure_cpu_seconds(node.process_id)
+        cpu_seconds = measure_cpu_seconds(node.process_id)
+        sample["cpu_seconds"] += cpu_seconds
+        sample["log_cpu_seconds"] += cpu_seconds if node.is_log_only else 0
         sample["resident_bytes"] += measure_resident_bytes(node.process_id)
+    # The requests follow, because they are slow under load and would delay the readings above.
+    for node in nodes:
         with DIRECT_OPENER.open(f"http://{node.metrics_address}/metrics", timeout=60) as response:
             for cause, value in WRITTEN_METRIC.findall(response.read().decode()):
                 sample["store_bytes"] += float(value)
@@ -58,10 +63,15 @@ def sample_nodes(nodes: list[NodeProcess]) -> Sample:
 
 def sample_local_cluster(cluster: Cluster) -> Sample:
     nodes = [
-        NodeProcess(node["pid"], Path(node["data_directory"]), node["metrics_address"])
+        NodeProcess(
+            node["pid"],
+            Path(node["data_directory"]),
+            node["metrics_address"],
+            is_log_only=not node["roles"]["storage"],
+        )
         for node in cluster.list_nodes()
     ]
-    return sample_nodes(nodes)
+    return {"steal_seconds": measure_steal_seconds()} | sample_nodes(nodes)
 
 
 def sample_device(directory: Path) -> Sample:
@@ -77,6 +87,22 @@ def sample_device(directory: Path) -> Sample:
 def measure_cpu_seconds(process_id: int) -> float:
     fields = Path(f"/proc/{process_id}/stat").read_text().rpartition(")")[2].split()
     return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
+
+
+def sample_benchmark(process_id: int) -> Sample:
+    """Returns the CPU time of a benchmark and its workers, or nothing once one of them has ended."""
+    try:
+        children = Path(f"/proc/{process_id}/task/{process_id}/children").read_text().split()
+        seconds = sum(map(measure_cpu_seconds, [process_id, *map(int, children)]))
+    except OSError:
+        return {}
+    return {"benchmark_cpu_seconds": seconds}
+
+
+def measure_steal_seconds() -> float:
+    """Returns the time for which the hypervisor has withheld the machine's average core."""
+    tick_count = int(Path("/proc/stat").read_text().split()[8])
+    return tick_count / os.sysconf("SC_CLK_TCK") / os.sysconf("SC_NPROCESSORS_ONLN")
 
 
 def sample_machine(interface: str) -> Sample:
@@ -125,7 +151,7 @@ def run_benchmark(
             try:
                 while benchmark.poll() is None:
                     time.sleep(SAMPLE_INTERVAL_SECONDS)
-                    samples.append(take_sample())
+                    samples.append(sample_benchmark(benchmark.pid) | take_sample())
             finally:
                 benchmark.kill()
         output.seek(0)
