@@ -101,6 +101,7 @@ impl Connector {
             cluster_id: access.cluster_id,
             token: access.token.clone(),
             sender: self.sender.clone(),
+            is_for_consensus: self.environment.is_bound_to_consensus_loop(),
         };
         let handshake = async {
             let mut stream = transport.wrap_stream(stream).await?;

@@ -27,6 +27,9 @@ pub(crate) struct Hello {
     pub(crate) cluster_id: ClusterId,
     pub(crate) token: Secret,
     pub(crate) sender: Option<Endpoint>,
+    /// Whether the sender's end belongs to its consensus loop. The recipient's end then does too.
+    #[serde(default)]
+    pub(crate) is_for_consensus: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, thiserror::Error)]
@@ -64,12 +67,13 @@ pub(crate) async fn send_hello(
     if is_positional(&body) { Err(HandshakeError::EarlierRelease) } else { decode_body(&body)? }
 }
 
-/// Authenticates the client. The caller reports the result with [`send_handshake_result`].
+/// Authenticates the client, and returns whether its connection is for consensus. The caller reports
+/// the result with [`send_handshake_result`].
 pub(crate) async fn receive_hello(
     stream: &mut impl Stream,
     cluster_id: ClusterId,
     authenticator: &dyn Authenticator,
-) -> Result<Arc<Peer>, HandshakeError> {
+) -> Result<(Arc<Peer>, bool), HandshakeError> {
     let body = read_body(stream).await?;
     if is_positional(&body) {
         refuse_earlier_release(stream, &body).await?;
@@ -87,7 +91,8 @@ pub(crate) async fn receive_hello(
     if is_node {
         authenticator.check_node_format(hello.format_version)?;
     }
-    Ok(Arc::new(Peer { grant, endpoint: hello.sender.filter(|_| is_node) }))
+    let peer = Peer { grant, endpoint: hello.sender.filter(|_| is_node) };
+    Ok((Arc::new(peer), is_node && hello.is_for_consensus))
 }
 
 pub(crate) async fn send_handshake_result(

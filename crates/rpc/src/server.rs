@@ -1,7 +1,8 @@
 //! Accepts, authenticates and serves connections.
 //!
 //! Unauthenticated connections, clients and nodes have separate limits, so neither of the first
-//! two can take the connection slots of peers.
+//! two can take the connection slots of peers. A handshake runs on the pool, so that thousands of
+//! them delay no request, and the connection then moves to an event loop.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
@@ -14,7 +15,7 @@ use piecelog_proto::{ClusterId, NodeId, Result, Role, RpcError};
 use piecelog_runtime::sync::Mutex;
 use piecelog_runtime::{Listener, Stream, Task};
 use tokio::io::AsyncRead;
-use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::frame::{KEEPALIVE_METHOD, MAX_FRAME_BYTES, OutboundFrame, read_frame};
 use crate::handshake::{HandshakeError, receive_hello, send_handshake_result};
@@ -73,7 +74,7 @@ struct Shared {
     router: Router,
     authenticator: Arc<dyn Authenticator>,
     transport: Mutex<ServerTransport>,
-    client_slots: Semaphore,
+    client_slots: Arc<Semaphore>,
     /// `None` once the server is dropped.
     connections: Mutex<Option<Connections>>,
 }
@@ -85,10 +86,11 @@ struct Connections {
     unauthenticated: BTreeSet<u64>,
 }
 
-struct Session<'a> {
+struct Session {
     stream: Box<dyn Stream>,
     peer: Arc<Peer>,
-    _client_slot: Option<SemaphorePermit<'a>>,
+    is_for_consensus: bool,
+    _client_slot: Option<OwnedSemaphorePermit>,
 }
 
 impl Server {
@@ -103,7 +105,7 @@ impl Server {
             cluster_id: identity.cluster_id,
             node_id: identity.node_id,
             transport: Mutex::new(ServerTransport::new(identity.certificate.as_ref())?),
-            client_slots: Semaphore::new(options.max_client_connection_count),
+            client_slots: Semaphore::new(options.max_client_connection_count).into(),
             connections: Mutex::new(Some(Connections::default())),
             options,
             router,
@@ -168,29 +170,39 @@ impl Shared {
             Box::pin(tokio::time::timeout(HANDSHAKE_TIMEOUT, self.open_session(stream))).await;
         self.update_connections(|connections| _ = connections.unauthenticated.remove(&number));
         match session {
-            Ok(Ok(session)) => self.serve_session(session).await,
+            Ok(Ok(session)) => {
+                let (environment, is_for_consensus) =
+                    (self.router.environment(), session.is_for_consensus);
+                let serve = Box::pin(self.clone().serve_session(session));
+                if is_for_consensus {
+                    let index = environment.get_consensus_loop_index();
+                    environment.spawn_on_event_loop(index, serve).await;
+                } else {
+                    environment.run_on_request_loops(number, serve).await;
+                }
+            }
             Ok(Err(error)) => tracing::debug!(%error, "rejected a connection"),
             Err(_) => tracing::debug!("a handshake timed out"),
         }
         self.update_connections(|connections| drop(connections.tasks.remove(&number)));
     }
 
-    async fn open_session(&self, stream: Box<dyn Stream>) -> Result<Session<'_>, HandshakeError> {
+    async fn open_session(&self, stream: Box<dyn Stream>) -> Result<Session, HandshakeError> {
         let transport = self.transport.lock().clone();
         let mut stream = transport.wrap_stream(stream).await?;
         let result = receive_hello(&mut stream, self.cluster_id, &*self.authenticator)
             .await
-            .and_then(|peer| Ok((self.acquire_client_slot(&peer)?, peer)));
+            .and_then(|hello| Ok((self.acquire_client_slot(&hello.0)?, hello)));
         send_handshake_result(&mut stream, result.as_ref().map(drop)).await?;
-        let (client_slot, peer) = result?;
-        Ok(Session { stream, peer, _client_slot: client_slot })
+        let (client_slot, (peer, is_for_consensus)) = result?;
+        Ok(Session { stream, peer, is_for_consensus, _client_slot: client_slot })
     }
 
-    fn acquire_client_slot(&self, peer: &Peer) -> Result<Option<SemaphorePermit<'_>>, RpcError> {
+    fn acquire_client_slot(&self, peer: &Peer) -> Result<Option<OwnedSemaphorePermit>, RpcError> {
         if peer.grant.get_role() == Some(Role::Node) {
             return Ok(None);
         }
-        self.client_slots.try_acquire().map(Some).map_err(|_| {
+        self.client_slots.clone().try_acquire_owned().map(Some).map_err(|_| {
             let limit = self.options.max_client_connection_count;
             RpcError::Refused(format!(
                 "the node has reached its limit of {limit} client connections"
@@ -198,7 +210,7 @@ impl Shared {
         })
     }
 
-    async fn serve_session(&self, session: Session<'_>) {
+    async fn serve_session(self: Arc<Self>, session: Session) {
         let stream = SharedStream::new(session.stream);
         let queue = Arc::new(SendQueue::default());
         let has_received = AtomicBool::new(true);

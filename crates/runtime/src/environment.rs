@@ -8,6 +8,7 @@ use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use tokio::sync::oneshot;
 
+use crate::event_loop::label_polls;
 use crate::system::SystemPlatform;
 use crate::{AbortHandle, FileSystem, Network, Task};
 
@@ -20,22 +21,46 @@ pub trait Platform: Send + Sync + 'static {
     fn generate_random(&self) -> u64;
     fn network(&self) -> &dyn Network;
     fn file_system(&self) -> &dyn FileSystem;
+
+    /// Includes the consensus loop, so it is at least 2.
+    fn count_event_loops(&self) -> usize {
+        2
+    }
+
+    /// Returns how many of the first event loops the current load needs.
+    fn count_active_request_loops(&self) -> usize {
+        1
+    }
+
+    fn spawn_on_event_loop(&self, _index: usize, future: BoxFuture<'static, ()>) -> AbortHandle {
+        self.spawn(future)
+    }
 }
 
 #[derive(Clone)]
 pub struct Environment {
     platform: Arc<dyn Platform>,
     network_override: Option<Arc<dyn Network>>,
+    bound_loop_index: Option<usize>,
 }
 
 impl Environment {
     pub fn new(platform: Arc<dyn Platform>) -> Self {
-        Self { platform, network_override: None }
+        Self { platform, network_override: None, bound_loop_index: None }
     }
 
     /// Uses `network` instead of the network of the platform.
     pub fn with_network(self, network: Arc<dyn Network>) -> Self {
         Self { network_override: Some(network), ..self }
+    }
+
+    /// Makes [`Self::spawn`] use the event loop `index` instead of the pool.
+    pub fn bind_to_event_loop(self, index: usize) -> Self {
+        Self { bound_loop_index: Some(index), ..self }
+    }
+
+    pub fn is_bound_to_consensus_loop(&self) -> bool {
+        self.bound_loop_index == Some(self.get_consensus_loop_index())
     }
 
     /// Uses the operating system and the current Tokio runtime.
@@ -47,9 +72,30 @@ impl Environment {
         &self,
         future: impl Future<Output = T> + Send + 'static,
     ) -> Task<T> {
-        let (sender, receiver) = oneshot::channel();
-        let future = futures::FutureExt::map(future, |output| drop(sender.send(output)));
-        Task::new(self.platform.spawn(Box::pin(future)), receiver)
+        match self.bound_loop_index {
+            Some(index) => self.spawn_on_event_loop(index, future),
+            None => start_task(future, |future| self.platform.spawn(future)),
+        }
+    }
+
+    /// `future` must not compute for long, because it delays all connections of that loop.
+    pub fn spawn_on_event_loop<T: Send + 'static>(
+        &self,
+        index: usize,
+        future: impl Future<Output = T> + Send + 'static,
+    ) -> Task<T> {
+        start_task(label_polls(index, future), |future| {
+            self.platform.spawn_on_event_loop(index, future)
+        })
+    }
+
+    /// Includes the consensus loop.
+    pub fn count_event_loops(&self) -> usize {
+        self.platform.count_event_loops()
+    }
+
+    pub(crate) fn count_active_request_loops(&self) -> usize {
+        self.platform.count_active_request_loops()
     }
 
     /// Runs CPU-intensive work on another thread. `job` must not wait for any other task, because
@@ -95,4 +141,13 @@ impl Environment {
     pub fn file_system(&self) -> &dyn FileSystem {
         self.platform.file_system()
     }
+}
+
+fn start_task<T: Send + 'static>(
+    future: impl Future<Output = T> + Send + 'static,
+    spawn: impl FnOnce(BoxFuture<'static, ()>) -> AbortHandle,
+) -> Task<T> {
+    let (sender, receiver) = oneshot::channel();
+    let future = futures::FutureExt::map(future, |output| drop(sender.send(output)));
+    Task::new(spawn(Box::pin(future)), receiver)
 }

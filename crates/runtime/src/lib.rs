@@ -7,6 +7,7 @@
 mod computation;
 pub mod control_file;
 mod environment;
+mod event_loop;
 mod file_range;
 mod file_system;
 pub mod library_threads;

@@ -3,6 +3,7 @@
 
 mod direct_read;
 mod direct_write;
+mod event_loops;
 pub(crate) mod file_read;
 mod file_system;
 pub(crate) mod network;
@@ -21,6 +22,7 @@ use rand::rngs::OsRng;
 use tokio::runtime::{Builder, Handle};
 
 use self::direct_write::WriteRing;
+use self::event_loops::EventLoops;
 use self::file_system::LocalFileSystem;
 use crate::{AbortHandle, Environment, FileSystem, Network, Platform};
 
@@ -30,8 +32,8 @@ const MAX_BLOCKING_THREAD_COUNT: usize = 56;
 /// Tokio panics if its blocking pool is empty while the process cannot create a thread.
 const BLOCKING_THREAD_IDLE_TIMEOUT: Duration = Duration::from_secs(365 * 24 * 3600);
 
-/// Runs `main` on the calling thread, with an environment that writes through io_uring. Its tasks run
-/// on `thread_count` threads until the process ends.
+/// Runs `main` on the calling thread, with an environment that writes through io_uring. Its pool
+/// has `thread_count` threads, and its event loops at most one more. They run until the process ends.
 pub fn run_node_runtime<T>(
     thread_count: NonZero<usize>,
     disk_count: usize,
@@ -43,9 +45,11 @@ pub fn run_node_runtime<T>(
         .thread_keep_alive(BLOCKING_THREAD_IDLE_TIMEOUT)
         .enable_all()
         .build()?;
+    let event_loops = EventLoops::start(thread_count.get(), runtime.handle())?;
     // Dropping the runtime would wait for any thread that a failed disk blocks.
     Ok(ManuallyDrop::new(runtime).block_on(async {
         let mut platform = SystemPlatform::new(Handle::current());
+        platform.event_loops = Some(event_loops);
         match WriteRing::create() {
             Ok((ring, completion_task)) => {
                 platform.runtime.spawn(completion_task);
@@ -63,17 +67,34 @@ pub(crate) struct SystemPlatform {
     runtime: Handle,
     file_system: LocalFileSystem,
     network: network::TcpNetwork,
+    /// Without them, the tasks of event loops run on `runtime` too.
+    event_loops: Option<EventLoops>,
 }
 
 impl SystemPlatform {
     pub(crate) fn new(runtime: Handle) -> Self {
-        Self { runtime, file_system: LocalFileSystem::new(None), network: Default::default() }
+        let file_system = LocalFileSystem::new(None);
+        Self { runtime, file_system, network: Default::default(), event_loops: None }
     }
 }
 
 impl Platform for SystemPlatform {
     fn spawn(&self, future: BoxFuture<'static, ()>) -> AbortHandle {
         self.runtime.spawn(future).abort_handle()
+    }
+
+    fn count_event_loops(&self) -> usize {
+        self.event_loops.as_ref().map_or(2, |loops| loops.runtimes.len())
+    }
+
+    fn count_active_request_loops(&self) -> usize {
+        self.event_loops.as_ref().map_or(1, EventLoops::count_active_request_loops)
+    }
+
+    fn spawn_on_event_loop(&self, index: usize, future: BoxFuture<'static, ()>) -> AbortHandle {
+        let runtime =
+            self.event_loops.as_ref().map_or(&self.runtime, |loops| &loops.runtimes[index]);
+        runtime.spawn(future).abort_handle()
     }
 
     fn spawn_blocking(&self, job: Box<dyn FnOnce() + Send>) -> AbortHandle {

@@ -17,6 +17,8 @@ use crate::simulation::RUNNING_HOST;
 use crate::{Disk, Simulation};
 
 const INITIAL_UNIX_MS: i64 = 1_800_000_000_000;
+const REQUEST_LOOP_COUNT: usize = 2;
+const ACTIVE_LOOP_PERIOD: Duration = Duration::from_secs(7);
 
 /// Clones refer to the same machine.
 #[derive(Clone)]
@@ -160,6 +162,16 @@ impl Platform for Process {
             tokio::time::sleep(latency).await;
             job();
         }))
+    }
+
+    fn count_event_loops(&self) -> usize {
+        REQUEST_LOOP_COUNT + 1
+    }
+
+    /// Changes regularly, so that connections move between loops.
+    fn count_active_request_loops(&self) -> usize {
+        let elapsed = self.hardware.simulation.start_time.elapsed();
+        1 + (elapsed.as_secs() / ACTIVE_LOOP_PERIOD.as_secs()) as usize % REQUEST_LOOP_COUNT
     }
 
     fn get_system_time(&self) -> SystemTime {

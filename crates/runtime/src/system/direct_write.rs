@@ -50,7 +50,7 @@ impl DirectWriter {
         }
         let open_file = async || {
             let file = file.clone();
-            tokio::task::spawn_blocking(move || reopen_direct(&file)).await.ok()?.ok()
+            super::file_system::run_system_call(move || reopen_direct(&file)).await.ok()
         };
         let Some(file) = self.direct_file.get_or_init(open_file).await else { return Ok(false) };
         match self.ring.write_buffers(file, offset, buffers).await {

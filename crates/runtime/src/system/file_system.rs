@@ -28,7 +28,7 @@ const MAX_OPEN_THREAD_COUNT: usize = 8;
 pub(super) async fn run_system_call<T: Send + 'static>(
     call: impl FnOnce() -> io::Result<T> + Send + 'static,
 ) -> io::Result<T> {
-    tokio::task::spawn_blocking(call).await?
+    super::event_loops::get_blocking_runtime().spawn_blocking(call).await?
 }
 
 /// Runs `call` on the blocking pool, and adds `path` to the message of its error.

@@ -10,11 +10,36 @@ use rustix::net::{SendFlags, send, sendmsg, sockopt};
 use tokio::io::{AsyncRead, AsyncWrite, Interest, ReadBuf};
 use tokio::net::TcpStream;
 
+use crate::event_loop::get_current_index;
 use crate::{FileRange, Stream};
 
 /// Writes with `MSG_NOSIGNAL`. The vectored write of a `TcpStream` raises SIGPIPE once the peer has
 /// closed the connection, which ends a C or Fortran program.
-struct Socket(TcpStream);
+struct Socket {
+    /// `None` after a failure of [`Self::follow_task`].
+    stream: Option<TcpStream>,
+    /// The event loop that polls the descriptor, or `None` for the pool.
+    loop_index: Option<usize>,
+}
+
+impl Socket {
+    fn get_stream(&self) -> io::Result<&TcpStream> {
+        self.stream.as_ref().ok_or_else(|| io::ErrorKind::NotConnected.into())
+    }
+
+    /// Registers the descriptor with the event loop of the calling task, if that task has moved.
+    fn follow_task(&mut self, context: &Context<'_>) -> io::Result<Pin<&mut TcpStream>> {
+        let loop_index = get_current_index();
+        if std::mem::replace(&mut self.loop_index, loop_index) != loop_index
+            && let Some(stream) = self.stream.take()
+        {
+            self.stream = Some(TcpStream::from_std(stream.into_std()?)?);
+            // A pending write of the task has lost its registration.
+            context.waker().wake_by_ref();
+        }
+        self.stream.as_mut().map(Pin::new).ok_or_else(|| io::ErrorKind::NotConnected.into())
+    }
+}
 
 impl AsyncRead for Socket {
     fn poll_read(
@@ -22,7 +47,7 @@ impl AsyncRead for Socket {
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.0).poll_read(context, buffer)
+        self.follow_task(context)?.poll_read(context, buffer)
     }
 }
 
@@ -32,7 +57,8 @@ impl AsyncWrite for Socket {
         context: &mut Context<'_>,
         buffer: &[u8],
     ) -> Poll<io::Result<usize>> {
-        poll_send(&self.0, context, || send(&self.0, buffer, SendFlags::NOSIGNAL))
+        let stream = self.get_stream()?;
+        poll_send(stream, context, || send(stream, buffer, SendFlags::NOSIGNAL))
     }
 
     fn poll_write_vectored(
@@ -41,8 +67,9 @@ impl AsyncWrite for Socket {
         slices: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
         let slices = &slices[..slices.len().min(libc::UIO_MAXIOV as usize)];
-        poll_send(&self.0, context, || {
-            sendmsg(&self.0, slices, &mut Default::default(), SendFlags::NOSIGNAL)
+        let stream = self.get_stream()?;
+        poll_send(stream, context, || {
+            sendmsg(stream, slices, &mut Default::default(), SendFlags::NOSIGNAL)
         })
     }
 
@@ -55,7 +82,7 @@ impl AsyncWrite for Socket {
     }
 
     fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.0).poll_shutdown(context)
+        self.follow_task(context)?.poll_shutdown(context)
     }
 }
 
@@ -69,7 +96,7 @@ pub(super) fn configure_stream(stream: TcpStream) -> io::Result<Box<dyn Stream>>
     {
         sockopt::set_tcp_congestion(&stream, "reno").ok();
     }
-    Ok(Box::new(Socket(stream)))
+    Ok(Box::new(Socket { stream: Some(stream), loop_index: get_current_index() }))
 }
 
 /// Sends a prefix of `range` without copying it (sendfile), and returns its length. Fails with
@@ -117,7 +144,7 @@ pub fn set_read_threshold(stream: &dyn Stream, byte_count: usize) -> io::Result<
 }
 
 fn find_socket(stream: &dyn Any) -> Option<&TcpStream> {
-    stream.downcast_ref().map(|Socket(socket)| socket)
+    stream.downcast_ref::<Socket>()?.stream.as_ref()
 }
 
 #[cfg(test)]
