@@ -110,6 +110,8 @@ pub struct StorageGroupStatus {
     pub readable_member_count: usize,
     /// Whether the members are still copying the pieces of an earlier epoch.
     pub is_changing: bool,
+    /// Whether the group has lost several members or a disk, and its pieces are not all verified.
+    pub may_lack_pieces: bool,
 }
 
 /// Queries every node, which also brings the client's cluster map up to date.
@@ -343,6 +345,7 @@ impl StorageGroupStatus {
                 .map(count_readable)
                 .fold(count_readable(&group.current), usize::min),
             is_changing: !group.previous.is_empty(),
+            may_lack_pieces: group.unverified_loss.is_some(),
         }
     }
 

@@ -113,6 +113,7 @@ mod tests {
             available_member_count: available,
             readable_member_count: readable,
             is_changing: available != readable,
+            may_lack_pieces: false,
         }
     }
 

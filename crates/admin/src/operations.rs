@@ -13,7 +13,7 @@ use piecelog_proto::membership::{
     RevokeToken, SetClusterSettings, TokenInfo,
 };
 use piecelog_proto::storage::DeclareDisksLost;
-use piecelog_proto::{GroupId, NodeId, Request, Role, RpcError, format_error};
+use piecelog_proto::{GroupId, NodeId, Request, Role, RpcError, format_error, require};
 use piecelog_rpc::Secret;
 use tokio::time::Instant;
 
@@ -76,12 +76,17 @@ pub async fn change_node(client: &Client, node: NodeId, change: NodeChange) -> R
 
 /// Lets the storage groups of `node` stop waiting for its absent disks, and returns their directories.
 pub async fn declare_disks_lost(client: &Client, node: NodeId) -> Result<Vec<String>> {
+    if let Some(info) = client.router().get_map().nodes.get(&node) {
+        require!(
+            info.roles.storage,
+            "{} has no storage role, and so no disk with pieces",
+            info.name
+        );
+    }
     let call = client.router().call_member(node, &DeclareDisksLost {}, client.options().timeout);
     call.await.map_err(|error| match error {
         RpcError::Failed(error) => error,
-        _ => {
-            format_error!(OutcomeUnknown, "node {node} must run and have the storage role: {error}")
-        }
+        _ => format_error!(OutcomeUnknown, "node {node} and the root group must run: {error}"),
     })
 }
 

@@ -234,6 +234,14 @@ fn add_storage_problems(problems: &mut Vec<String>, groups: &[StorageGroupStatus
              members that accept uploads."
         ));
     }
+    let unverified_count = groups.iter().filter(|group| group.may_lack_pieces).count();
+    if unverified_count > 0 {
+        problems.push(format!(
+            "{unverified_count} of {group_count} storage groups may have lost pieces with the disks \
+             of their members, and are being verified. If this persists, restart those nodes with \
+             their disks, or remove the files that `piecelog fsck` reports as unreadable."
+        ));
+    }
     let changing_count = groups.iter().filter(|group| group.is_changing).count();
     if changing_count > 0 {
         problems.push(format!(

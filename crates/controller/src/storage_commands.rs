@@ -67,11 +67,29 @@ fn apply_command(map: &mut ClusterMap, command: &StorageCommand, new_epoch: Epoc
         StorageCommand::CompleteChange { storage_group, epoch } => {
             let group = find_group(map, storage_group, epoch)?;
             require(!group.previous.is_empty())?;
-            let holders = group.list_holders();
-            group.previous.clear();
+            let (holders, previous) = (group.list_holders(), std::mem::take(&mut group.previous));
             if map.format_version >= 4 {
                 record_former_members(map, storage_group, holders);
+                // An acknowledged piece is sure to survive the loss of only one member (I1).
+                let has_lost_several = |membership: &StorageMembership| {
+                    membership.members.iter().filter(|&&node| map.is_node_lost(node)).count() > 1
+                };
+                if previous.iter().any(has_lost_several) {
+                    find_group(map, storage_group, epoch)?.unverified_loss = Some(new_epoch);
+                }
             }
+        }
+        StorageCommand::RecordLostDisks { node } => {
+            let groups = map.storage_groups.values_mut().filter(|group| {
+                group.previous.iter().any(|membership| membership.members.contains(&node))
+            });
+            let mut groups = groups.peekable();
+            groups.peek()?;
+            groups.for_each(|group| group.unverified_loss = Some(new_epoch));
+        }
+        StorageCommand::RecordVerification { storage_group, loss } => {
+            let group = map.storage_groups.get_mut(&storage_group)?;
+            group.unverified_loss.take_if(|recorded| *recorded == loss)?;
         }
         StorageCommand::SplitGroup { storage_group, epoch, halves } => {
             require(map.format_version >= 2 && halves[0] != halves[1])?;

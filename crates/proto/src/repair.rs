@@ -105,6 +105,15 @@ pub enum StorageCommand {
         old_member: NodeId,
         new_member: NodeId,
     },
+    /// Sets `StorageGroup::unverified_loss` in the groups that may wait for an absent disk of `node`.
+    RecordLostDisks {
+        node: NodeId,
+    },
+    /// Clears `StorageGroup::unverified_loss` if it is still `loss`.
+    RecordVerification {
+        storage_group: StorageGroupId,
+        loss: Epoch,
+    },
 }
 
 /// Lists the recipient's pieces of a group in ID order. It answers only once it has sealed every

@@ -10,6 +10,7 @@ mod format_versions;
 mod idle_timers;
 mod intents;
 mod lease_checks;
+mod losses;
 mod lost_deletions;
 mod machine;
 mod path_requests;
@@ -143,6 +144,7 @@ impl RootService {
                 Controller::new(service, replica, term).run(),
                 announce_leader(&service.context),
                 removals::drop_departed_nodes(&service.context, replica, term),
+                losses::verify_losses(&service.context, replica),
                 async {
                     // It fails only if the leadership ends.
                     let _ = service.record_token_key().await;

@@ -57,10 +57,23 @@ pub async fn wait_for_departure(
         return;
     }
     wait_for_handover(router, node, &on_progress).await;
+    let select_pieces = |map: &_, pieces: &mut _| retain_affected_pieces(map, node, pieces);
+    wait_for_redundancy(router, &select_pieces, &on_progress).await;
+}
+
+/// Removes the pieces that need no verification from a list.
+pub type PieceFilter<'a> = dyn Fn(&ClusterMap, &mut Vec<PieceLocation>) + Sync + 'a;
+
+/// Returns once each live piece that `select_pieces` keeps has had a valid part on every member.
+pub async fn wait_for_redundancy(
+    router: &ClusterRouter,
+    select_pieces: &PieceFilter<'_>,
+    on_progress: &(dyn Fn(DepartureProgress) + Sync),
+) {
     let mut check = RedundancyCheck {
         router,
-        node,
-        on_progress: &on_progress,
+        select_pieces,
+        on_progress,
         start_time: Instant::now(),
         verified_piece_count: 0,
     };
@@ -117,7 +130,7 @@ pub async fn fetch_live_pieces(
 
 struct RedundancyCheck<'a> {
     router: &'a ClusterRouter,
-    node: NodeId,
+    select_pieces: &'a PieceFilter<'a>,
     on_progress: &'a (dyn Fn(DepartureProgress) + Sync),
     start_time: Instant,
     verified_piece_count: u64,
@@ -137,7 +150,7 @@ impl RedundancyCheck<'_> {
             if seen_pieces.len() > MAX_REMEMBERED_PIECE_COUNT {
                 seen_pieces.clear();
             }
-            retain_affected_pieces(&self.router.get_map(), self.node, &mut page.pieces);
+            (self.select_pieces)(&self.router.get_map(), &mut page.pieces);
             page.pieces.retain(|piece| seen_pieces.insert(piece.id));
             for pieces in page.pieces.chunks(MAX_PIECES_PER_QUERY) {
                 self.wait_until_redundant_or_dead(group, pieces).await;

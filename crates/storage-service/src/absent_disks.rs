@@ -5,8 +5,10 @@
 //! operator declares the disk lost.
 
 use piecelog_proto::Epoch;
+use piecelog_proto::repair::StorageCommand;
 
 use super::coverage::has_left_epochs;
+use super::membership::submit_command;
 use super::node::StorageNode;
 
 pub async fn forget_superseded_disks(node: &StorageNode, first_epoch: Epoch) {
@@ -30,6 +32,9 @@ pub fn has_caught_up(node: &StorageNode, first_epoch: Epoch) -> bool {
 /// Returns the directories of the disks that were absent.
 pub async fn declare_disks_lost(node: &StorageNode) -> Vec<String> {
     let directories = node.store.list_absent_disks();
+    if !directories.is_empty() {
+        submit_command(node, StorageCommand::RecordLostDisks { node: node.id }).await;
+    }
     tracing::warn!(?directories, "an operator has declared the absent disks lost");
     node.store.forget_absent_disks().await;
     directories

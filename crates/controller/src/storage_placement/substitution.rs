@@ -11,8 +11,8 @@ use piecelog_proto::cluster::StorageGroup;
 use piecelog_proto::repair::StorageCommand;
 use piecelog_proto::{NodeId, StorageGroupId};
 
-use super::Planner;
 use super::candidates::list_active_nodes;
+use super::{Planner, is_active_storage_node};
 
 /// Substitutes leave the rest of their space to new pieces.
 const MAX_SUBSTITUTE_UTILIZATION: f64 = 0.8;
@@ -56,7 +56,7 @@ impl Planner<'_, '_> {
         Some((*old_member, absent_member))
     }
 
-    /// Returns an expired member and its substitute.
+    /// Returns an expired or leaving member and its substitute.
     fn plan_substitution(
         &self,
         id: StorageGroupId,
@@ -68,10 +68,14 @@ impl Planner<'_, '_> {
             list_active_nodes(self.map)
                 .all(|node| node == member || get_domain(node) != get_domain(member))
         };
+        let is_leaving = |member| !self.map.nodes.get(&member).is_some_and(is_active_storage_node);
         // A group that already has a substitute has no eligible node for further members either.
-        let old_member = (members.iter().copied()).find(|&member| {
-            self.expired_nodes.contains(&member)
-                && (is_only_node(member) || group.absent_member.is_some())
+        let old_member = members.iter().copied().find(|&member| {
+            let is_expired = self.expired_nodes.contains(&member);
+            match group.absent_member {
+                Some(_) => is_expired || is_leaving(member),
+                None => is_expired && is_only_node(member),
+            }
         })?;
         let count_neighbors = |node| {
             let others = members.iter().filter(|&&member| member != old_member);
@@ -81,7 +85,8 @@ impl Planner<'_, '_> {
             .filter(|&node| {
                 !members.contains(&node)
                     && space.has_space(id, node)
-                    && space.predict_utilization(id, node) <= MAX_SUBSTITUTE_UTILIZATION
+                    && (is_leaving(old_member)
+                        || space.predict_utilization(id, node) <= MAX_SUBSTITUTE_UTILIZATION)
             })
             .min_by_key(|&node| count_neighbors(node))?;
         Some((old_member, substitute))

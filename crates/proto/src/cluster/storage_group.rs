@@ -85,6 +85,10 @@ pub struct StorageGroup {
     /// active, because the current members span fewer domains.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub absent_member: Option<NodeId>,
+    /// The map version that last recorded a loss of more disks than an acknowledged piece is sure to
+    /// survive. The root leader clears it once it has verified every live piece of the group.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub unverified_loss: Option<Epoch>,
 }
 
 impl StorageGroup {
@@ -99,6 +103,7 @@ impl StorageGroup {
             pressure: SpacePressure::Normal,
             former_members: BTreeSet::new(),
             absent_member: None,
+            unverified_loss: None,
         }
     }
 

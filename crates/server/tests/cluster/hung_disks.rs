@@ -3,9 +3,9 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use piecelog_admin::{collect_cluster_status, declare_disks_lost, verify_path};
-use piecelog_client::{Bytes, Client, ClientOptions, File};
-use piecelog_proto::cluster::NodeRoles;
+use piecelog_admin::{Health, collect_cluster_status, declare_disks_lost, verify_path};
+use piecelog_client::{Bytes, Client, ClientOptions, ErrorKind, File};
+use piecelog_proto::cluster::{NodeRoles, StorageGroup};
 use piecelog_proto::membership::NodeChange;
 use piecelog_proto::statistics::GetRequestStatistics;
 use piecelog_proto::storage::{GetStorageStatus, StorageStatus};
@@ -294,6 +294,74 @@ fn nodes_that_start_during_a_stall_of_their_second_disks_lose_no_piece() {
         };
         tokio::join!(cluster.start_nodes(indexes), end_stall);
         wait_for_all_parts(client).await;
+    });
+}
+
+async fn wait_until_healthy(client: &Client) {
+    wait_until_resolved(async || collect_cluster_status(client).await.problems.pop()).await;
+}
+
+/// Checks that the status is not healthy at any time while `fsck` finds unreadable pieces.
+async fn assert_loss_is_reported(client: &Client) {
+    for _ in 0..120 {
+        sleep(Duration::from_millis(500)).await;
+        assert_ne!(collect_cluster_status(client).await.health, Health::Healthy);
+    }
+    let report = verify_path(client, "/", drop).await.unwrap();
+    assert!(report.to_string().contains("unreadable"), "{report}");
+    let problems = collect_cluster_status(client).await.problems;
+    assert!(problems.concat().contains("may have lost pieces"), "{problems:?}");
+}
+
+#[test]
+fn the_status_reports_unreadable_pieces_until_the_disks_with_the_identities_return() {
+    for storage_node_count in [3, 6] {
+        run_with_storage_nodes(storage_node_count, async |cluster, client, file| {
+            append_pieces(file, 8).await;
+            let (indexes, mut images) = (FIRST_STORAGE_INDEX..FIRST_STORAGE_INDEX + 3, Vec::new());
+            for index in indexes.clone() {
+                cluster.shut_down_node(index).await;
+                images.push(cluster.machines[index].disk().copy_files());
+                cluster.wipe_node(index);
+            }
+            cluster.start_nodes(indexes.clone()).await;
+            assert_loss_is_reported(client).await;
+            for (index, image) in indexes.zip(images) {
+                cluster.shut_down_node(index).await;
+                cluster.machines[index].disk().restore_files(image);
+                // The first start finds that its identity is lost, and discards it.
+                cluster.start_nodes([index]).await;
+                cluster.wait_for_failure(index).await;
+                cluster.start_nodes([index]).await;
+                sleep(Duration::from_secs(10)).await;
+            }
+            wait_until_healthy(client).await;
+            let data = file.read(0, u64::MAX).await.unwrap().data;
+            assert!(data == create_piece_content().repeat(8));
+        });
+    }
+}
+
+#[test]
+fn the_status_reports_the_pieces_of_lost_disks_until_their_file_is_removed() {
+    run_with_storage_nodes(3, async |cluster, client, file| {
+        append_pieces(file, 32).await;
+        lose_second_disks(cluster, client, &[3, 4, 5]).await;
+        assert_loss_is_reported(client).await;
+        client.remove("/grid").await.unwrap();
+        cluster.wait_for_map(|map| map.storage_groups.values().all(is_verified)).await;
+    });
+}
+
+fn is_verified(group: &StorageGroup) -> bool {
+    group.unverified_loss.is_none()
+}
+
+#[test]
+fn a_node_without_the_storage_role_has_no_disks_to_declare_lost() {
+    run_with_storage_nodes(3, async |cluster, client, _| {
+        let error = declare_disks_lost(client, cluster.get_node_id(0)).await.unwrap_err();
+        assert_eq!(error.kind, ErrorKind::InvalidArgument, "{error}");
     });
 }
 

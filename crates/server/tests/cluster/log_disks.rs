@@ -124,6 +124,21 @@ fn the_only_node_of_a_failure_domain_leaves_its_raft_groups_and_can_be_drained()
 }
 
 #[test]
+fn another_node_can_be_drained_while_the_only_node_of_a_failure_domain_has_substitutes() {
+    run_without_third_domain(true, async |cluster, absent_node| {
+        let node = cluster.get_node_id(0);
+        change_node(&cluster.connect_client().await, node, NodeChange::Remove).await.unwrap();
+        cluster.wait_for_map(|map| !map.nodes.contains_key(&node)).await;
+        cluster.wait_for_failure(0).await;
+        cluster.start_nodes([4]).await;
+        let has_returned = |map: &ClusterMap| {
+            map.storage_groups.values().all(|group| group.current.members.contains(&absent_node))
+        };
+        cluster.wait_for_map(has_returned).await;
+    });
+}
+
+#[test]
 fn the_only_node_of_a_failure_domain_regains_its_groups() {
     for is_down in [true, false] {
         run_without_third_domain(is_down, async |cluster, node| {
