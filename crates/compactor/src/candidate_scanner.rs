@@ -38,6 +38,16 @@ impl CandidateScanner {
         self.cursors.iter_mut().for_each(|cursor| _ = cursor.waiting_files.insert(file));
     }
 
+    /// Returns whether a step would visit no file, and leave the backlog as it is.
+    pub fn is_idle(&self) -> bool {
+        let is_idle = |cursor: &Cursor| {
+            cursor.waiting_files.is_empty()
+                && cursor.last_file.is_none()
+                && cursor.backlog.block_count == 0
+        };
+        self.initial_listing.is_none() && self.cursors.iter().all(is_idle)
+    }
+
     pub fn get_backlog(&self) -> CompactionBacklog {
         let backlogs = self.cursors.each_ref().map(|cursor| cursor.backlog);
         CompactionBacklog {

@@ -107,6 +107,18 @@ impl Scheduler {
         self.state.lock().as_ref().map(|state| state.scanner.get_backlog()).unwrap_or_default()
     }
 
+    /// Returns false only if [`Self::take_tasks`] would neither return a task nor make progress.
+    /// Workers ask only while it is true.
+    pub fn has_work(&self) -> bool {
+        let is_busy = |state: &SchedulerState| {
+            !(state.scanner.is_idle()
+                && state.candidates.is_empty()
+                && state.assignments.is_empty())
+        };
+        self.state.lock().as_ref().is_some_and(is_busy)
+            || self.reads.lock().as_ref().is_some_and(|(_, files)| !files.is_empty())
+    }
+
     pub fn take_tasks(&self, log: &LogState, request: &TakeCompactionTasks) -> Vec<CompactionTask> {
         let Some(state) = &mut *self.state.lock() else { return Vec::new() };
         state.release_assignments(request);

@@ -1,5 +1,6 @@
 //! Takes tasks from the leader of each log group, and performs them at a limited rate.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -7,9 +8,11 @@ use futures::stream::FuturesUnordered;
 use piecelog_client::{Client, ClientOptions};
 use piecelog_proto::compaction::{BLOCK_BYTES, CompactionTask, TakeCompactionTasks};
 use piecelog_proto::log::VersionSelector;
+use piecelog_proto::log_activity::LogEvent;
 use piecelog_proto::{GroupId, NodeId, Result};
 use piecelog_rpc::ClusterRouter;
 use piecelog_runtime::{Task, Throttle};
+use piecelog_service::log_activity::LogActivityWatcher;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep};
 
@@ -41,7 +44,12 @@ impl Default for WorkerOptions {
 }
 
 /// Runs the worker of a storage node until the task is dropped.
-pub fn start_worker(node_id: NodeId, router: ClusterRouter, options: WorkerOptions) -> Task {
+pub fn start_worker(
+    node_id: NodeId,
+    router: ClusterRouter,
+    activity: Arc<LogActivityWatcher>,
+    options: WorkerOptions,
+) -> Task {
     let environment = router.pool().environment().clone();
     let client_options = ClientOptions {
         timeout: options.timeout,
@@ -53,12 +61,13 @@ pub fn start_worker(node_id: NodeId, router: ClusterRouter, options: WorkerOptio
     let client = Client::from_router(router, client_options).expect("the options are valid");
     let (execution_slot, throttle) =
         (Semaphore::new(1), Throttle::new(options.max_bytes_per_second));
-    environment.spawn(Worker { node_id, client, options, execution_slot, throttle }.run())
+    environment.spawn(Worker { node_id, client, activity, options, execution_slot, throttle }.run())
 }
 
 struct Worker {
     node_id: NodeId,
     client: Client,
+    activity: Arc<LogActivityWatcher>,
     options: WorkerOptions,
     /// The log groups take turns. They are polled independently, because one may be unreachable.
     execution_slot: Semaphore,
@@ -95,7 +104,11 @@ impl Worker {
             has_failed: false,
         };
         let mut poll_interval = max_poll_interval;
+        let mut events = self.activity.subscribe_event(group, LogEvent::CompactionWork);
         loop {
+            if poll_interval == max_poll_interval {
+                events.changed().await.expect("the watcher keeps the sender");
+            }
             sleep(router.pool().environment().add_jitter(poll_interval)).await;
             poll_interval = max_poll_interval.min(poll_interval * 2);
             while let Ok(tasks) =

@@ -12,7 +12,7 @@ use tokio::time::Instant;
 /// The most pieces in a batch. A page ends with the batch in which it reaches as many.
 const BATCH_LENGTH: usize = 1024;
 const MAX_BATCH_COUNT: usize = 1024;
-const MAX_BATCH_AGE: Duration = Duration::from_secs(10);
+const MAX_BATCH_AGE: Duration = Duration::from_secs(30);
 
 #[derive(Default)]
 pub(super) struct DeadChunkQueue {
@@ -49,6 +49,11 @@ impl DeadChunkQueue {
         let dropped_count = old_count.max(self.batches.len().saturating_sub(MAX_BATCH_COUNT));
         self.start_cursor.batch_index += dropped_count as u64;
         self.batches.drain(..dropped_count).map(|(_, batch)| batch).collect()
+    }
+
+    pub fn get_end_cursor(&self) -> DeadChunkCursor {
+        let batch_index = self.start_cursor.batch_index + self.batches.len() as u64;
+        DeadChunkCursor { batch_index, ..self.start_cursor }
     }
 
     pub fn read_page(&mut self, request: &ListDeadChunks) -> DeadChunkPage {

@@ -4,6 +4,7 @@
 //! is applied. A query reads the applied state, after a quorum check where I3 requires one. Only
 //! long polls and costly requests have a task of their own.
 
+mod activity;
 mod admission;
 mod commands;
 mod commits;
@@ -35,6 +36,7 @@ use piecelog_rpc::{Responder, Router};
 use piecelog_runtime::Task;
 use piecelog_service::NodeContext;
 
+use self::activity::{EventTable, SharedEventTable};
 use self::group::LogGroup;
 pub use self::machine::LogMachine;
 use self::query_threads::QueryThreads;
@@ -45,18 +47,29 @@ pub struct LogService {
     query_threads: Arc<QueryThreads>,
     /// Each attached group, and the task that runs its background work.
     groups: RwLock<BTreeMap<GroupId, (Arc<LogGroup>, Task)>>,
+    events: SharedEventTable,
+    _event_publication: Task,
 }
 
 impl LogService {
     pub fn new(context: NodeContext, scheduler_options: SchedulerOptions) -> Arc<Self> {
-        let query_threads = Arc::default();
-        Arc::new(Self { context, scheduler_options, query_threads, groups: RwLock::default() })
+        Arc::new_cyclic(|service| Self {
+            events: EventTable::create_shared(context.environment.generate_random()),
+            _event_publication: context
+                .environment
+                .spawn(activity::publish_events(service.clone())),
+            context,
+            scheduler_options,
+            query_threads: Arc::default(),
+            groups: RwLock::default(),
+        })
     }
 
     pub fn register(self: &Arc<Self>, router: &mut Router) {
         router.add_handler(self, |service, GetLogStatus {}, _, responder| {
             responder.respond(Ok(service.list_statuses()));
         });
+        router.add_async_handler(self, activity::wait_for_activity);
         let mut routes = GroupRoutes { service: self, router };
         routes.add_commands();
         routes.add_handler(stale_reads::record_rename, |request| request.group);

@@ -17,6 +17,7 @@ pub mod gateway;
 mod id;
 pub mod limits;
 pub mod log;
+pub mod log_activity;
 pub mod membership;
 mod method;
 pub mod namespace;

@@ -3,18 +3,25 @@
 //! A worker fetches from every storage node and polls every log group. With a worker on each node,
 //! the connections would grow with the square of the number of nodes.
 
+use std::sync::Arc;
+
 use piecelog_compactor::{WorkerOptions, start_worker};
 use piecelog_proto::NodeId;
 use piecelog_proto::cluster::ClusterMap;
 use piecelog_service::NodeContext;
+use piecelog_service::log_activity::LogActivityWatcher;
 
 const MAX_WORKER_COUNT: usize = 256;
 
-pub(crate) async fn run_compaction(context: NodeContext, options: WorkerOptions) {
+pub(crate) async fn run_compaction(
+    context: NodeContext,
+    activity: Arc<LogActivityWatcher>,
+    options: WorkerOptions,
+) {
     let (node, router) = (context.node_id, context.cluster_router);
     let mut maps = router.subscribe_map();
     while maps.wait_for(|map| is_worker(map, node)).await.is_ok() {
-        let _worker = start_worker(node, router.clone(), options.clone());
+        let _worker = start_worker(node, router.clone(), activity.clone(), options.clone());
         drop(maps.wait_for(|map| !is_worker(map, node)).await);
     }
 }

@@ -92,6 +92,12 @@ impl Services {
             options.is_new_cluster,
         );
         let identity_scrubber = IdentityScrubber::new(directories.clone(), formation.clone());
+        let storage = storage.transpose()?;
+        let compactor = storage.as_ref().filter(|_| options.compactor.max_bytes_per_second > 0);
+        let compactor = compactor.map(|storage| {
+            let activity = storage.share_log_activity();
+            environment.spawn(run_compaction(context.clone(), activity, options.compactor.clone()))
+        });
         Ok(Arc::new(Self {
             address_exchange: AddressExchange::new(
                 context.clone(),
@@ -100,10 +106,8 @@ impl Services {
                 replicas.clone(),
             ),
             replicas,
-            storage: storage.transpose()?,
-            _compactor: (roles.storage && options.compactor.max_bytes_per_second > 0).then(|| {
-                environment.spawn(run_compaction(context.clone(), options.compactor.clone()))
-            }),
+            storage,
+            _compactor: compactor,
             authenticator: TokenAuthenticator::new(context.clone(), config.cluster.token.clone()),
             formation,
             _identity_scrub: environment.spawn(identity_scrubber.clone().scrub_identity()),

@@ -7,6 +7,7 @@ mod forwarded_calls;
 mod leadership;
 mod lease_confirmation;
 pub mod lease_timeout;
+pub mod log_activity;
 
 pub use context::{CALL_TIMEOUT, NodeContext};
 pub use forwarded_calls::{ForwardableRequest, register_forwarding};

@@ -37,6 +37,7 @@ use piecelog_proto::usage::NodeUsage;
 use piecelog_rpc::Router;
 use piecelog_runtime::Task;
 use piecelog_service::NodeContext;
+use piecelog_service::log_activity::LogActivityWatcher;
 pub use piecelog_storage::StoreDirectory;
 
 use self::node::StorageNode;
@@ -45,7 +46,7 @@ pub use self::options::StorageOptions;
 /// Dropping the service stops its background work.
 pub struct StorageService {
     node: Arc<StorageNode>,
-    _tasks: [Task; 6],
+    _tasks: [Task; 7],
 }
 
 impl StorageService {
@@ -58,7 +59,9 @@ impl StorageService {
     ) -> io::Result<Self> {
         let node = Arc::new(StorageNode::open(context, unopened_directories, options).await?);
         let environment = &context.environment;
+        let (router, interval) = (node.cluster_router.clone(), node.options.reclamation_interval);
         let tasks = [
+            environment.spawn(node.log_activity.clone().poll_log_nodes(router, interval)),
             environment.spawn(membership::follow_membership(node.clone())),
             environment.spawn(reclamation::reclaim_pieces(node.clone())),
             environment.spawn(scrub::scrub_pieces(node.clone())),
@@ -72,6 +75,10 @@ impl StorageService {
     pub fn register(&self, router: &mut Router) {
         handlers::register_handlers(&self.node, router);
         repair_handlers::register_handlers(&self.node, router);
+    }
+
+    pub fn share_log_activity(&self) -> Arc<LogActivityWatcher> {
+        self.node.log_activity.clone()
     }
 
     pub fn measure_usage(&self) -> NodeUsage {

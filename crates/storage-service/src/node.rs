@@ -12,6 +12,7 @@ use piecelog_proto::{Epoch, GroupId, NodeId, PieceId, RpcError, StorageGroupId};
 use piecelog_rpc::ClusterRouter;
 use piecelog_runtime::{Environment, Throttle};
 use piecelog_service::NodeContext;
+use piecelog_service::log_activity::LogActivityWatcher;
 use piecelog_storage::{Piece, PieceInfo, PieceStore, PutCause, StoreDirectory};
 use rand::seq::IteratorRandom;
 use tokio::sync::Semaphore;
@@ -34,6 +35,7 @@ pub struct StorageNode {
     pub id: NodeId,
     pub environment: Environment,
     pub cluster_router: ClusterRouter,
+    pub log_activity: Arc<LogActivityWatcher>,
     pub options: StorageOptions,
     pub store: PieceStore,
     pub epoch_gate: Arc<EpochGate>,
@@ -62,6 +64,7 @@ impl StorageNode {
             store: PieceStore::open(&environment, directories, options.store.clone()).await?,
             environment,
             cluster_router: context.cluster_router.clone(),
+            log_activity: Arc::default(),
             epoch_gate: Arc::new(EpochGate::new(context.node_id, context.cluster_router.clone())),
             stored_piece_log: Arc::default(),
             synchronizers: Mutex::default(),

@@ -12,7 +12,7 @@ pub struct StorageOptions {
     pub max_concurrent_read_bytes: u32,
     /// The most piece IDs in one listing or state query, up to [`MAX_PIECES_PER_QUERY`].
     pub page_piece_count: usize,
-    /// The longest interval at which each log group is asked for dead pieces.
+    /// The interval at which a log group with few deaths and new pieces is asked about them.
     pub reclamation_interval: Duration,
     /// The interval at which each peer is asked for its recent pieces. A piece is listed once it
     /// has this age, so that repair does not duplicate an upload in progress.

@@ -1,7 +1,7 @@
 //! Deletes a piece when, and only when, its log group says that it is dead (I6).
 //!
 //! The node asks about each new piece until it is settled. From then on, the death queue of its
-//! storage group reports its death. The node asks about all of its pieces after a start, when a
+//! storage group reports its death, and is read when the group's leader signals deaths. The node asks about all of its pieces after a start, when a
 //! disk has joined the store, after a gap in a death queue, and rarely as a backstop.
 
 mod chunks;
@@ -12,11 +12,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join;
+use piecelog_proto::log_activity::LogEvent;
 use piecelog_proto::reclamation::{
-    GetPieceStates, ListDeadPieces, MAX_PIECES_PER_QUERY, PieceState,
+    DeadPieces, GetPieceStates, ListDeadPieces, MAX_PIECES_PER_QUERY, PieceState,
 };
 use piecelog_proto::{GroupId, LeaseId, PieceId, RpcError, Sequence, StorageGroupId, require};
-use tokio::time::Instant;
+use piecelog_service::log_activity::EventReceiver;
+use tokio::sync::Mutex as AsyncMutex;
+use tokio::time::{Instant, Interval, MissedTickBehavior, sleep_until};
 
 use self::deletion_gate::DeletionGate;
 use super::node::{QUERY_TIMEOUT, StorageNode};
@@ -27,19 +30,20 @@ const UNSETTLED_INTERVAL_COUNT: u32 = 4;
 /// of thousands delays the uploads and commits of its node and of a log replica.
 const PIECES_PER_ROUND: usize = 1024;
 const MAX_ROUNDS_PER_INTERVAL: u32 = 64;
+const SCAN_INTERVAL_PER_PIECE: Duration = Duration::from_millis(1);
 /// Uploads and commits run between the steps, instead of waiting for the thread or the index lock.
 const DELETES_PER_STEP: usize = 64;
 
 /// Runs one reclaimer for each log group.
 pub async fn reclaim_pieces(node: Arc<StorageNode>) {
     let mut maps = node.cluster_router.subscribe_map();
-    let mut tasks = BTreeMap::new();
+    let (mut tasks, pacer) = (BTreeMap::new(), RoundPacer::new(node.options.reclamation_interval));
     maps.mark_changed();
     while maps.changed().await.is_ok() {
         for log_group in node.cluster_router.get_map().list_log_groups() {
             tasks.entry(log_group).or_insert_with(|| {
-                let deletion = Reclaimer::new(&node, log_group).run_rounds();
-                let release = chunks::release_dead_chunks(node.clone(), log_group);
+                let deletion = Reclaimer::new(&node, log_group).run_rounds(pacer.clone());
+                let release = chunks::release_dead_chunks(node.clone(), log_group, pacer.clone());
                 node.environment.spawn(join(deletion, release))
             });
         }
@@ -65,6 +69,28 @@ pub async fn query_piece_states(
     Ok(states)
 }
 
+/// Limits the small rounds of all log groups together, so that the requests of a node do not grow
+/// with the number of groups.
+struct RoundPacer(AsyncMutex<Interval>);
+
+impl RoundPacer {
+    fn new(reclamation_interval: Duration) -> Arc<Self> {
+        let mut ticks = tokio::time::interval(reclamation_interval / MAX_ROUNDS_PER_INTERVAL);
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        Arc::new(Self(ticks.into()))
+    }
+
+    async fn wait_for_turn(&self) {
+        self.0.lock().await.tick().await;
+    }
+}
+
+/// Returns the time until the next backstop scan, whose mean cost does not grow with the store.
+fn choose_scan_interval(node: &StorageNode) -> Duration {
+    let duration = SCAN_INTERVAL_PER_PIECE.mul_f64(node.store.get_statistics().piece_count as f64);
+    node.environment.add_jitter(duration.max(node.options.full_comparison_interval))
+}
+
 /// Returns the pause before the next round, given that the last one brought `piece_count` pieces.
 fn adapt_interval(interval: Duration, piece_count: usize, max_interval: Duration) -> Duration {
     let factor = PIECES_PER_ROUND as f64 / piece_count.max(PIECES_PER_ROUND * 4 / 5) as f64;
@@ -87,7 +113,10 @@ struct Reclaimer {
     node: Arc<StorageNode>,
     log_group: GroupId,
     gate: DeletionGate,
+    death_events: EventReceiver,
     death_cursors: BTreeMap<StorageGroupId, u64>,
+    /// Whether the death queues may have entries for which no further event will come.
+    may_have_deaths: bool,
     /// The full comparisons in progress, each with the last piece that it has listed.
     scans: BTreeMap<StorageGroupId, PieceId>,
     /// The pieces to ask about in the next round.
@@ -104,7 +133,9 @@ impl Reclaimer {
             node: node.clone(),
             log_group,
             gate: DeletionGate::new(log_group),
+            death_events: node.log_activity.subscribe_event(log_group, LogEvent::DeadPieces),
             death_cursors: BTreeMap::new(),
+            may_have_deaths: false,
             scans: BTreeMap::new(),
             due_pieces: Vec::new(),
             scheduled_pieces: BTreeMap::new(),
@@ -112,47 +143,81 @@ impl Reclaimer {
         }
     }
 
-    async fn run_rounds(mut self) {
+    async fn run_rounds(mut self, pacer: Arc<RoundPacer>) {
         let node = self.node.clone();
-        let mut next_scan_time = Instant::now();
-        let max_interval = node.options.reclamation_interval;
-        let (mut interval, mut disk_count) = (max_interval, 0);
+        let (max_interval, mut next_scan_time) =
+            (node.options.reclamation_interval, Instant::now());
+        let (mut interval, mut disk_openings) =
+            (max_interval, node.store.subscribe_disk_openings());
+        let first_piece = node.stored_piece_log.lock().subscribe_unchecked(self.log_group);
         loop {
-            let old_disk_count = std::mem::replace(&mut disk_count, node.store.count_open_disks());
-            if disk_count != old_disk_count {
-                next_scan_time = Instant::now();
+            let due_time = self.scheduled_pieces.keys().next().copied().unwrap_or(next_scan_time);
+            tokio::select! {
+                biased;
+                _ = disk_openings.changed() => next_scan_time = Instant::now(),
+                _ = self.death_events.changed() => self.may_have_deaths = true,
+                () = std::future::ready(()), if self.may_have_deaths => {}
+                () = sleep_until(due_time.min(next_scan_time)) => {}
+                () = first_piece.notified() => {}
             }
             if Instant::now() >= next_scan_time {
                 node.store.list_storage_groups().into_iter().for_each(|id| self.begin_scan(id));
-                next_scan_time +=
-                    node.environment.add_jitter(node.options.full_comparison_interval);
+                next_scan_time = Instant::now() + choose_scan_interval(&node);
             }
             for (_, pieces) in self.scheduled_pieces.extract_if(..=Instant::now(), |_, _| true) {
                 self.due_pieces.extend(pieces);
             }
-            if let Err(error) = self.run_round().await {
-                tracing::debug!(log_group = %self.log_group, %error, "reclamation failed");
+            if self.may_have_deaths || !self.due_pieces.is_empty() || !self.scans.is_empty() {
+                if interval == max_interval {
+                    pacer.wait_for_turn().await;
+                }
+                if let Err(error) = self.run_round().await {
+                    tracing::debug!(log_group = %self.log_group, %error, "reclamation failed");
+                    self.may_have_deaths = true;
+                }
             }
             let new_pieces = node.stored_piece_log.lock().take_unchecked(self.log_group);
             let piece_count = new_pieces.len() + std::mem::take(&mut self.death_count);
             // Their writers settle most new pieces within this delay.
             self.schedule_pieces(new_pieces, max_interval);
             interval = adapt_interval(interval, piece_count, max_interval);
+            // Events are not more frequent than `max_interval`.
+            self.may_have_deaths |= interval < max_interval;
             node.sleep_with_jitter(interval).await;
         }
     }
 
     fn schedule_pieces(&mut self, pieces: Vec<PieceId>, delay: Duration) {
-        self.scheduled_pieces.entry(Instant::now() + delay).or_default().extend(pieces);
+        if !pieces.is_empty() {
+            self.scheduled_pieces.entry(Instant::now() + delay).or_default().extend(pieces);
+        }
     }
 
     async fn run_round(&mut self) -> Result<(), RpcError> {
+        self.may_have_deaths = false;
         while self.read_death_queues().await? {}
-        self.check_due_pieces().await?;
         while self.list_scan_page() {
-            self.check_due_pieces().await?;
+            if self.due_pieces.len() >= self.node.options.page_piece_count {
+                self.check_due_pieces().await?;
+            }
         }
-        Ok(())
+        self.check_due_pieces().await
+    }
+
+    /// Only the leader that has reported an event is known to have its deaths.
+    async fn fetch_deaths(
+        &mut self,
+        request: &ListDeadPieces,
+    ) -> Result<Vec<DeadPieces>, RpcError> {
+        let (router, leader) = (&self.node.cluster_router, *self.death_events.borrow_and_update());
+        if let Some(leader) = leader {
+            match router.call_member(leader, request, QUERY_TIMEOUT).await {
+                Ok(pages) => return Ok(pages),
+                Err(_) => self.may_have_deaths = true,
+            }
+        }
+        let replica = self.node.choose_log_replica(self.log_group)?;
+        router.call_member(replica, request, QUERY_TIMEOUT).await
     }
 
     /// Deletes one page from the queue of each storage group. Returns whether more may remain.
@@ -163,9 +228,8 @@ impl Reclaimer {
         if cursors.is_empty() {
             return Ok(false);
         }
-        let replica = self.node.choose_log_replica(self.log_group)?;
         let request = ListDeadPieces { group: self.log_group, cursors };
-        let pages = self.node.cluster_router.call_member(replica, &request, QUERY_TIMEOUT).await?;
+        let pages = self.fetch_deaths(&request).await?;
         let has_more = pages.iter().any(|page| page.pieces.len() >= MAX_PIECES_PER_QUERY);
         let create_id = |&(lease, sequence)| PieceId { group: request.group, lease, sequence };
         let pieces = Vec::from_iter(pages.iter().flat_map(|page| &page.pieces).map(create_id));

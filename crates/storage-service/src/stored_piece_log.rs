@@ -1,17 +1,25 @@
 //! The pieces that the node has stored recently. Reclamation and repair start from these, so their
 //! cost follows the rate of change and not the stored volume.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use piecelog_proto::{GroupId, PieceId, StorageGroupId};
 use rustc_hash::FxHashMap;
+use tokio::sync::Notify;
 use tokio::time::Instant;
 
 #[derive(Default)]
 pub struct StoredPieceLog {
     /// The pieces that the reclaimer of each log group has not taken yet.
-    unchecked: FxHashMap<GroupId, Vec<PieceId>>,
+    unchecked: FxHashMap<GroupId, PieceQueue>,
     recent: FxHashMap<StorageGroupId, RecentQueue>,
+}
+
+#[derive(Default)]
+struct PieceQueue {
+    pieces: Vec<PieceId>,
+    first_piece: Arc<Notify>,
 }
 
 #[derive(Default)]
@@ -24,12 +32,21 @@ struct RecentQueue {
 
 impl StoredPieceLog {
     pub fn record_piece(&mut self, storage_group: StorageGroupId, piece: PieceId) {
-        self.unchecked.entry(piece.group).or_default().push(piece);
+        let queue = self.unchecked.entry(piece.group).or_default();
+        if queue.pieces.is_empty() {
+            queue.first_piece.notify_one();
+        }
+        queue.pieces.push(piece);
         self.recent.entry(storage_group).or_default().entries.push_back((Instant::now(), piece));
     }
 
     pub fn take_unchecked(&mut self, log_group: GroupId) -> Vec<PieceId> {
-        self.unchecked.remove(&log_group).unwrap_or_default()
+        std::mem::take(&mut self.unchecked.entry(log_group).or_default().pieces)
+    }
+
+    /// The result is notified when `log_group` gets an unchecked piece after it had none.
+    pub fn subscribe_unchecked(&mut self, log_group: GroupId) -> Arc<Notify> {
+        self.unchecked.entry(log_group).or_default().first_piece.clone()
     }
 
     pub fn get_end_cursor(&mut self, storage_group: StorageGroupId) -> u64 {

@@ -15,7 +15,7 @@ use futures::future::{BoxFuture, join_all};
 use parking_lot::Mutex;
 use piecelog_proto::disks::DiskStatus;
 use piecelog_runtime::{Environment, Task};
-use tokio::sync::{Mutex as AsyncMutex, mpsc};
+use tokio::sync::{Mutex as AsyncMutex, mpsc, watch};
 use tokio::time::{sleep, timeout};
 
 use crate::StoreOptions;
@@ -72,6 +72,8 @@ pub(crate) struct DiskSet {
     /// One for each of `paths`.
     states: Mutex<Vec<DiskState>>,
     list: Mutex<DiskList>,
+    /// Signals each disk that has opened.
+    pub openings: watch::Sender<()>,
     /// Increases while the opening of any disk makes progress.
     step_count: AtomicU64,
 }
@@ -92,6 +94,7 @@ impl DiskSet {
             paths: directories.iter().map(|directory| directory.path.clone()).collect(),
             states: Mutex::new(directories.iter().map(|_| DiskState::Opening).collect()),
             list: Mutex::default(),
+            openings: watch::Sender::default(),
             step_count: AtomicU64::new(0),
         });
         let (sender, results) = mpsc::unbounded_channel();
@@ -176,6 +179,7 @@ impl DiskSet {
         let id = self.add_to_list(&disk, stored_list.clone());
         let open_disk = OpenDisk { id, disk: disk.clone(), stored_list: stored_list.into() };
         self.states.lock()[index] = DiskState::Open(open_disk.into());
+        self.openings.send_replace(());
         // The other disks name this one before it takes a piece.
         self.store_lists().await;
         tasks.extend(self.writers.add_disk(&disk));

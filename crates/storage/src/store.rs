@@ -422,6 +422,11 @@ impl PieceStore {
         self.disks.list_open_disks().len()
     }
 
+    /// The receiver changes whenever [`Self::count_open_disks`] increases.
+    pub fn subscribe_disk_openings(&self) -> tokio::sync::watch::Receiver<()> {
+        self.disks.openings.subscribe()
+    }
+
     /// Returns since when every disk has been failed.
     pub fn get_failure_time(&self) -> Option<Instant> {
         let disks = self.disks.list_open_disks();

@@ -43,6 +43,13 @@ impl LogState {
         Ok(states.collect())
     }
 
+    /// Increases whenever a death queue grows or skips entries.
+    pub fn count_deaths(&self) -> u64 {
+        let deaths = &self.context.deaths;
+        let ends = deaths.queues.values().map(|queue| queue.get_indexes().end);
+        ends.fold(deaths.base_cursor, u64::wrapping_add)
+    }
+
     pub fn list_dead_pieces(&self, request: &ListDeadPieces) -> Vec<DeadPieces> {
         let cursors = request.cursors.iter();
         cursors.map(|&(group, cursor)| self.context.deaths.list_deaths(group, cursor)).collect()
