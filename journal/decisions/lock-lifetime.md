@@ -36,6 +36,16 @@ The unit is the user ID, because the command of flock(1) is another process, and
 Appends are fenced too: `echo result >> file` under a lock is as protected as any write. A job can therefore not log to the
 mount that it has lost its lock. The mount's own confirmation before each change is gone, since the leader confirms the leases anyway.
 
+That also failed the writes of a user's unrelated jobs, which Open MPI does not report. The unit is now the user ID within a job.
+
+| Option | Result |
+|---|---|
+| The descendants or the session of the holder | A daemon leaves both |
+| Refuse only files that another machine has changed since | The former holder can write between the successor's read and its write |
+| Let unrelated changes wait for the unlock | An idle holder blocks them forever, and a daemon's write would follow the successor's |
+| Kill the refused process, as Solaris does with `SIGLOST` | Loud, but it needs `CAP_KILL` and still ends the unrelated job |
+| **The descendants, and all processes in or below the holder's control groups** | Chosen. A daemon keeps its control groups, and batch systems give each job its own. An unknown caller counts as related |
+
 **Cost.** A user who writes several HDF5 files holds exclusive locks in several log groups, and the leader now confirms all of
 them for each write. The leader could reuse a confirmation for a fraction of the lease timeout. That was not built.
 

@@ -21,7 +21,8 @@ What the missing timeout exposed:
 - A dropped lock request left its lock held. A request that can be dropped needs drop guards.
 - A read that failed in several requests took the mount's own `ptrace` stop for a debugger, and waited forever.
 
-SIGTERM used to refuse changes, await running calls, and leave a huge size on each node. It now detaches, and exits once no file is open. Waiting for
+SIGTERM used to refuse changes, await running calls, and leave a huge size on each node. It then detached at once, and exited once no file was open, but a running
+job created its next file on the local disk. It now stays attached until no file is open. Waiting for
 the end of the file system instead would let a shell's working directory, or a copy in another mount namespace, keep the process forever.
 
 ## After SIGKILL
@@ -48,9 +49,16 @@ fuser begins every session with a handshake, so the successor gives it a synthet
 A thread of the killed mount closes its duplicate of a caller's descriptor before it detaches, and that close waits for the successor. The successor first took
 it for a debugger, and shortened a stored append.
 
+| Option for locks | Result |
+|---|---|
+| Lose them, and fence their user | The first design. It failed the output of unrelated jobs |
+| End the old lease, and reclaim the expired locks | Not built. A waiting request is granted in between, which revokes them |
+| Continue the old lease | Not built. The outcome of a resent write is known only once that lease has ended |
+| Move the locks owner by owner | Not built. A waiting request of the old lease could be granted later, and its expired lock would pass for a reclaim |
+| **One command moves all held locks and ends the lease** | Chosen. Each holder saves its leases before it uses them, so a crash of the successor loses nothing either |
+
 Not solved:
 
-- Locks are lost. The successor would have to restore the holders of the lock layer.
 - A read fails with `EPERM` if its fanotify event was being delivered. Allowing such events after updating the sizes does not suffice, because the kernel
   itself denies an event whose listener is killed while it opens the file.
 - The unit relies on `ExitType=cgroup`. It is tested with `systemd-analyze` and a mock of the protocol, not with a running systemd.

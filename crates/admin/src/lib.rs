@@ -31,7 +31,7 @@ pub use path_status::{
     FileSummary, PathKind, PathStatus, describe_path, get_path_status, list_directory,
     summarize_version,
 };
-pub use pins::{PinStatus, list_pins, release_pins};
+pub use pins::{PinStatus, list_pins, release_holds, release_pins};
 pub use raft_files::{RaftFileReport, verify_raft_files};
 pub use recovery::{Recovery, rebuild_groups, recover_groups};
 pub use versions::{TagSummary, VersionEvent, list_tag_summaries};

@@ -6,6 +6,7 @@ use piecelog_proto::log::pins::{
     ListPins, MAX_LISTED_PINS, PinSummary, ReleaseSelectedPins, SelectPins,
 };
 use piecelog_proto::namespace::MAX_FIND_FILES;
+use piecelog_proto::namespace::ReleaseHolds;
 use piecelog_proto::{FileId, FileKey, GroupId, LeaseId, Result, Version, format_error};
 use serde::Serialize;
 use tokio::time::Instant;
@@ -83,6 +84,13 @@ pub async fn release_pins(
         select_and_release_pins(client, selection, deadline).await
     });
     Ok(try_join_all(calls).await?.into_iter().sum())
+}
+
+/// Closes the files of each mount that has been silent for the lease timeout. Returns their number.
+pub async fn release_holds(client: &Client) -> Result<u64> {
+    let deadline = Instant::now() + client.options().timeout;
+    let result = client.router().call_group(GroupId::ROOT, &ReleaseHolds {}, deadline).await;
+    result.map_err(classify_failed_change)
 }
 
 async fn select_and_release_pins(

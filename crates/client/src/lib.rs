@@ -37,7 +37,7 @@ pub use config::{CONFIG_FILE_NAME, find_config_path, get_default_cluster_directo
 pub use file::File;
 pub use holes::HoleFinder;
 pub use lease::classify_failed_change;
-pub use locks::{LockHolder, RangeRequest, RequiredLocks};
+pub use locks::{LockHolder, RangeRequest, RequiredLocks, SavedHolder};
 pub use namespace::{DirectoryEntry, NamespaceWatch};
 pub use observations::Observations;
 pub use options::{ClientOptions, MAX_TIMEOUT, describe_current_process};

@@ -4,6 +4,7 @@
 //! only while no other owner can have had one of those locks.
 
 mod holder;
+mod inheritance;
 mod releases;
 mod sent_changes;
 
@@ -19,6 +20,7 @@ use piecelog_rpc::CallError;
 use tokio::time::Instant;
 
 pub use self::holder::{LockHolder, RangeRequest};
+pub use self::inheritance::SavedHolder;
 use crate::File;
 use crate::lease::{Lease, LeaseError, SequenceGuard};
 use crate::publication::should_repeat_poll;

@@ -13,7 +13,7 @@ use std::os::unix::fs::FileExt;
 
 use fuser::FileHandle;
 use parking_lot::Mutex;
-use piecelog_proto::{FileKey, codec};
+use piecelog_proto::codec;
 use rustix::fs::{FallocateFlags, FlockOperation, MemfdFlags, fallocate, fcntl_lock, memfd_create};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -33,8 +33,10 @@ pub(crate) enum StateKey {
     Directory {
         number: u64,
     },
-    Locks {
-        file: FileKey,
+    /// The last request of an owner of locks, or the state of its holder.
+    Lock {
+        number: u64,
+        is_holder: bool,
     },
     Open {
         handle: u64,
@@ -47,7 +49,6 @@ pub(crate) enum OpenPart {
     File,
     /// Replaces `File` if the open cannot continue.
     Lost,
-    ExclusiveLock,
     Failure,
     Write {
         thread_id: u32,

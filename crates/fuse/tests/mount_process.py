@@ -1,6 +1,7 @@
 """A mount with its holder and its successors."""
 
 import os
+import re
 import signal
 import subprocess
 import threading
@@ -81,6 +82,16 @@ class Mount:
         holder_id = self.find_holder()
         os.kill(self.process_id, signal_number)
         self.process_id = holder_id
+
+    def begin_termination(self):
+        """Send SIGTERM while files are open, and wait until the mount has received it."""
+
+        def is_delivered():
+            status = Path(f"/proc/{self.process_id}/status").read_text()
+            return re.search(r"ShdPnd:\s0+\n", status)
+
+        os.kill(self.process_id, signal.SIGTERM)
+        wait_until(is_delivered)
 
     def terminate(self):
         def try_terminate():

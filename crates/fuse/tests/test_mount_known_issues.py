@@ -9,8 +9,6 @@ import termios
 from contextlib import contextmanager
 
 import pytest
-from cluster_fixtures import wait_until
-from mount_calls import is_mounted
 
 pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
 
@@ -57,15 +55,3 @@ def test_link_of_a_descriptor_keeps_its_path_after_a_lookup(path):
 def test_name_of_a_version_can_be_created(path, file):
     file.write(0, b"data")
     assert get_result_or_error(path.with_name("grid@1").write_bytes, b"other") == 5
-
-
-def test_job_creates_no_local_file_while_its_mount_terminates(start_mount, file):
-    mount = start_mount()
-    with open(f"{mount.path}{file.path}", "wb"):
-        mount.process.terminate()
-        wait_until(lambda: not is_mounted(mount.path))
-        get_result_or_error((mount.path / "output").touch)
-    local_paths = list(mount.path.iterdir())
-    for path in local_paths:
-        path.unlink()
-    assert local_paths == []

@@ -380,3 +380,28 @@ def test_stopped_mount_holds_no_file(cluster, start_mount, file):
         return True
 
     wait_until(is_deleted)
+
+
+def test_operator_frees_the_removed_files_of_a_failed_mount(private_cluster, start_mount):
+    def exists(file):
+        with suppress(piecelog.NotFoundError):
+            return bool(file.stat())
+        return False
+
+    def release_mounts():
+        return int(private_cluster.run_command("pin", "release-mounts"))
+
+    mounts = [start_mount(cluster=private_cluster) for _ in range(2)]
+    with piecelog.connect(private_cluster.config) as client, ExitStack() as stack:
+        files = [client.create(f"/{index}") for index in range(2)]
+        for mount, file in zip(mounts, files, strict=True):
+            # A descriptor of this process would make each new process wait for the paused mount.
+            with open(f"{mount.path}{file.path}", "rb") as stream:
+                reader = stack.enter_context(subprocess.Popen(["sleep", "600"], stdin=stream))
+            stack.callback(reader.kill)
+            client.remove(file.path)
+        with pause_processes(mounts[0].process.pid):
+            assert exists(files[0])
+            wait_until(release_mounts)
+            wait_until(lambda: not exists(files[0]))
+        assert exists(files[1])

@@ -17,7 +17,6 @@ from mount_calls import (
     MIB,
     WITHOUT_PTRACE,
     expect_error,
-    is_mounted,
     is_waiting_for_mount,
     open_failing,
     submit_blocked_call,
@@ -169,7 +168,6 @@ def test_read_of_an_unknown_caller_waits_instead_of_returning_a_short_count(
             read = submit_blocked_call(executor, stream.read, 4 * MIB)
             if is_terminated:
                 mount.process.terminate()
-                wait_until(lambda: not is_mounted(mount.path))
             assert not wait([read], 6).done
         assert read.result() == b"x" * 4 * MIB
 

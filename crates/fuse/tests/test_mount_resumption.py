@@ -19,12 +19,11 @@ from mount_calls import (
     MIB,
     copy_range,
     expect_error,
-    is_mounted,
     is_waiting_for_mount,
     open_failing,
     submit_blocked_call,
 )
-from process_helpers import pause_cluster
+from process_helpers import pause_cluster, pause_processes
 
 KERNEL_VERSION = tuple(int(number) for number in platform.release().split(".")[:2])
 pytestmark = pytest.mark.skipif(KERNEL_VERSION < (6, 9), reason="Linux cannot resend requests")
@@ -56,21 +55,17 @@ def test_descriptors_continue(start_mount, client, file, signal_number):
         assert os.pread(unlinked.fileno(), MIB, 0) == b"unlinked"
 
 
-def test_running_write_under_a_lost_lock_has_an_unknown_outcome(private_cluster, start_mount):
+def test_running_write_under_a_lock_is_stored_once(private_cluster, start_mount):
     mount = start_mount(cluster=private_cluster)
-    with (mount.path / "grid").open("wb", buffering=0) as stream, ThreadPoolExecutor() as executor:
+    with (mount.path / "grid").open("ab", buffering=0) as stream, ThreadPoolExecutor() as executor:
         fcntl.flock(stream, fcntl.LOCK_EX)
         stream.write(b"1")
         with pause_cluster(private_cluster):
             call = submit_blocked_call(executor, stream.write, b"2")
             assert not wait([call], 1).done
             mount.kill()
-        with expect_error(errno.EIO):
-            call.result()
-        with expect_error(errno.ESTALE):
-            stream.write(b"3")
-        with suppress(OSError):
-            stream.close()
+        assert (call.result(), stream.write(b"3")) == (1, 1)
+    assert (mount.path / "grid").read_bytes() == b"123"
 
 
 def test_calls_that_wait_for_the_cluster_continue(private_cluster, start_mount):
@@ -186,35 +181,69 @@ def test_truncation_in_progress_fails(private_cluster, start_mount):
 
 
 @pytest.mark.parametrize("lock", [fcntl.flock, fcntl.lockf])
-def test_lost_lock_stops_the_changes_of_its_user(start_mount, file, lock):
+def test_lock_excludes_a_waiting_mount_until_its_release(start_mount, file, lock):
     mount = start_mount()
-    path = mount.path / file.path[1:]
-    with path.with_name("unlocked").open("wb", buffering=0) as unlocked:
-        lock(unlocked, fcntl.LOCK_EX)
-        lock(unlocked, fcntl.LOCK_UN)
-        with open_failing(path, "wb", errno.ESTALE) as locked:
-            lock(locked, fcntl.LOCK_EX)
-            for _ in range(2):
+    with (
+        ThreadPoolExecutor() as executor,
+        open(f"{start_mount().path}{file.path}", "wb") as other,
+        open(f"{mount.path}{file.path}", "wb", buffering=0) as locked,
+    ):
+        lock(locked, fcntl.LOCK_EX)
+        waiting_lock = submit_blocked_call(executor, lock, other, fcntl.LOCK_EX)
+        for kill_count in (1, 2):
+            for _ in range(kill_count):
                 mount.kill()
-                # A write that the killed process has received would have an unknown outcome.
-                os.statvfs(mount.path)
-                for change in (lambda: locked.write(b"x"), path.with_name("journal").touch):
-                    with expect_error(errno.ESTALE):
-                        change()
-        wait_until(lambda: subprocess.call(["touch", path.with_name("journal")]) == 0)
-        assert unlocked.write(b"data") == 4
-    assert file.stat().version == 0
+            assert locked.write(b"x") == 1
+        assert not wait([waiting_lock], 0.5).done
+        lock(locked, fcntl.LOCK_UN)
+        waiting_lock.result(30)
+    assert file.read().data == b"xx"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a lost lock fences its whole user")
-def test_lost_lock_spares_an_unrelated_job(start_mount, file):
+def test_waiting_lock_and_partly_released_range_continue(start_mount, file):
+    mount = start_mount()
+    with (
+        ThreadPoolExecutor() as executor,
+        open(f"{mount.path}{file.path}", "wb") as stream,
+        open(f"{start_mount().path}{file.path}", "wb") as other,
+    ):
+        fcntl.lockf(stream, fcntl.LOCK_EX, 2, 0)
+        fcntl.lockf(stream, fcntl.LOCK_UN, 1, 1)
+        fcntl.flock(other, fcntl.LOCK_EX)
+        waiting_lock = submit_blocked_call(executor, fcntl.flock, stream, fcntl.LOCK_EX)
+        assert not wait([waiting_lock], 0.5).done
+        mount.kill()
+        fcntl.flock(other, fcntl.LOCK_UN)
+        waiting_lock.result(30)
+        fcntl.lockf(other, fcntl.LOCK_EX | fcntl.LOCK_NB, 1, 1)
+        for lock in (fcntl.lockf, fcntl.flock):
+            with expect_error(errno.EAGAIN):
+                lock(other, fcntl.LOCK_EX | fcntl.LOCK_NB)
+
+
+def test_lock_that_is_revoked_before_a_crash_stops_its_job(private_cluster, start_mount):
+    mount, other_mount = (start_mount(cluster=private_cluster) for _ in range(2))
+    with (
+        (other_mount.path / "lock").open("wb") as successor,
+        open_failing(mount.path / "lock", "wb", errno.ESTALE) as locked,
+    ):
+        fcntl.flock(locked, fcntl.LOCK_EX)
+        with pause_processes(mount.process.pid):
+            fcntl.flock(successor, fcntl.LOCK_EX)
+            mount.kill()
+        for change in (lambda: locked.write(b"x"), (mount.path / "journal").touch):
+            os.statvfs(mount.path)
+            with expect_error(errno.ESTALE):
+                change()
+
+
+def test_lock_of_a_killed_mount_spares_an_unrelated_job(start_mount, file):
     mount = start_mount()
     path = mount.path / file.path[1:]
-    with open_failing(path, "wb", errno.ESTALE) as locked:
+    with path.open("wb") as locked:
         fcntl.flock(locked, fcntl.LOCK_EX)
         mount.kill()
-        status = subprocess.call(["touch", path.with_name("output")], start_new_session=True)
-    assert status == 0
+        assert subprocess.call(["touch", path.with_name("output")], start_new_session=True) == 0
 
 
 def test_failed_write_still_fails_the_close(start_mount, file):
@@ -226,18 +255,17 @@ def test_failed_write_still_fails_the_close(start_mount, file):
         mount.kill()
 
 
-def test_successor_of_a_terminated_mount_exits_after_the_last_close(start_mount, file):
-    mount = start_mount()
+def test_successor_of_a_terminated_mount_exits_after_the_last_close(start_mount, file, tmp_path):
+    mount = start_mount(launcher=["sh", "-c", f'exec "$@" 2> {tmp_path}/log', "sh"])
     with open(f"{mount.path}{file.path}", "wb", buffering=0) as stream:
         mount.process.terminate()
-        wait_until(lambda: not is_mounted(mount.path))
+        wait_until(lambda: "after the last close" in (tmp_path / "log").read_text())
         mount.kill()
         stream.write(b"data")
     wait_until(lambda: not mount.list_process_ids())
     assert file.read().data == b"data"
 
 
-@pytest.mark.xfail(strict=True, raises=OSError, reason="a successor restores no locks")
 def test_locked_file_stays_writable(start_mount, file):
     mount = start_mount()
     with open(f"{mount.path}{file.path}", "wb", buffering=0) as stream:
@@ -261,14 +289,26 @@ def test_idle_sqlite_connections_continue(start_mount, file):
             path.stat()
 
 
-def test_process_with_a_lost_lock_cannot_open_its_file_again(start_mount, file):
-    """A second SQLite connection would rely on the lock of the first."""
-    file.write(0, b"data")
+def test_sqlite_transaction_continues(start_mount, file):
     mount = start_mount()
     path = mount.path / file.path[1:]
-    with open_failing(path, "rb", errno.ESTALE) as locked:
+    with (
+        closing(sqlite3.connect(path, isolation_level=None)) as writer,
+        closing(sqlite3.connect(f"{start_mount().path}{file.path}", timeout=0)) as other,
+    ):
+        writer.executescript("create table t(x); begin exclusive; insert into t values(1)")
+        mount.kill()
+        path.stat()
+        with pytest.raises(sqlite3.OperationalError, match="locked"):
+            other.execute("select * from t")
+        writer.execute("commit")
+        assert other.execute("select * from t").fetchall() == [(1,)]
+
+
+def test_version_that_a_lock_has_advanced_stays_pinned(start_mount, file):
+    mount = start_mount()
+    with open(f"{mount.path}{file.path}", "rb") as locked:
+        file.write(0, b"new")
         fcntl.lockf(locked, fcntl.LOCK_SH)
         mount.kill()
-        with expect_error(errno.ESTALE):
-            path.read_bytes()
-        assert subprocess.check_output(["cat", path]) == b"data"
+        assert locked.read() == b"new"

@@ -4,6 +4,7 @@ import contextlib
 import errno
 import mmap
 import os
+import platform
 import random
 import subprocess
 import sys
@@ -213,6 +214,10 @@ def test_killed_mount_exits_during_a_very_large_read(cluster, file, tmp_path):
             descriptors = Path(f"/proc/{mount.pid}/task").glob("*/fd/*")
             return any("grid" in os.readlink(descriptor) for descriptor in descriptors)
 
+    def count_read_bytes():
+        assert reader.poll() is None
+        return int(Path(f"/proc/{reader.pid}/io").read_text().split()[1])
+
     file.truncate(1 << 40)
     mount = subprocess.Popen(["piecelog", "mount", tmp_path], env=cluster.get_environment())
     try:
@@ -221,9 +226,17 @@ def test_killed_mount_exits_during_a_very_large_read(cluster, file, tmp_path):
         wait_until(is_holding_the_file)
         mount.kill()
         assert mount.wait(60) != 0
-        reader.kill()
-        # Without a successor, the read fails. It must not report the end of the file.
-        assert reader.wait(60) != 0
+        try:
+            if tuple(map(int, platform.release().split(".")[:2])) < (6, 9):
+                # Without a successor, the read fails. It must not report the end of the file.
+                assert reader.wait(60) == 1
+            else:
+                # The count rises when a call returns, so the interrupted call and another complete.
+                min_byte_count = count_read_bytes() + 512 * MIB
+                wait_until(lambda: count_read_bytes() >= min_byte_count)
+        finally:
+            reader.kill()
+            reader.wait(60)
     finally:
         mount.kill()
         subprocess.run(["umount", "--force", "--lazy", tmp_path], check=True)

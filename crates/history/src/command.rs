@@ -11,7 +11,7 @@ use piecelog_proto::cluster::{CounterSkip, RetentionPolicy};
 use piecelog_proto::codec::compact;
 use piecelog_proto::gateway::AddTimedPin;
 use piecelog_proto::log::inline::StorePack;
-use piecelog_proto::log::locks::{ProbeSharedFlock, ReclaimLocks, SetLock};
+use piecelog_proto::log::locks::{InheritLocks, ProbeSharedFlock, ReclaimLocks, SetLock};
 use piecelog_proto::log::pins::PinId;
 use piecelog_proto::log::{
     AcquirePin, Commit, CommitImage, CommitResult, LeaseHandle, LeaseSecret, PinnedVersion,
@@ -134,6 +134,7 @@ pub enum Command {
     ReclaimLocks(ReclaimLocks),
     /// Gives [`Output::Tagged`], or [`Output::Pending`] if an exclusive `flock` is held.
     ProbeSharedFlock(ProbeSharedFlock),
+    InheritLocks(InheritLocks),
 }
 
 /// A commit whose record has no pieces, and whose runs refer to `data` as piece 0.

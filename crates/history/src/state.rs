@@ -6,6 +6,7 @@ mod digest;
 mod image_inputs;
 mod inline_writes;
 mod live_chunks;
+mod lock_inheritance;
 mod maintenance;
 mod pins;
 mod prefetch;
@@ -139,6 +140,7 @@ impl LogState {
             Command::JoinCollectiveTag(request) => return self.join_collective_tag(&request),
             Command::RemoveTag(request) => return self.remove_tag(&request),
             Command::SetLock(request) => return self.set_lock(&request),
+            Command::InheritLocks(request) => return self.inherit_locks(&request),
             Command::ReclaimLocks(request) => return self.reclaim_locks(&request),
             Command::ProbeSharedFlock(request) => return self.probe_shared_flock(request.file.id),
             Command::SetRetention(request) => return self.set_retention(&request),

@@ -9,7 +9,7 @@ use piecelog_history::{Command, Output};
 use piecelog_proto::gateway::AddTimedPin;
 use piecelog_proto::limits::MAX_NAME_BYTES;
 use piecelog_proto::log::inline::StorePack;
-use piecelog_proto::log::locks::{ProbeSharedFlock, ReclaimLocks};
+use piecelog_proto::log::locks::{InheritLocks, ProbeSharedFlock, ReclaimLocks};
 use piecelog_proto::log::{
     AcquirePin, CloseLease, CommitImage, CommitResult, CreateHistory, DeleteHistories, LeaseHandle,
     OpenLease, PinnedVersion, RenewLease,
@@ -79,6 +79,7 @@ impl GroupRoutes<'_> {
             },
             |request| request.file.group,
         );
+        self.add_handler(inherit_locks, |request| request.group);
         self.add_handler(open_lease, |request| request.group);
         self.add_handler(renew_lease, |request| request.group);
         self.add_handler(close_lease, |request| request.group);
@@ -124,6 +125,11 @@ impl LogGroup {
 fn store_pack(group: Arc<LogGroup>, request: StorePack, responder: Responder<StorePack>) {
     group.renew_lease(request.header.lease);
     group.propose_command(Command::StorePack(request), responder);
+}
+
+fn inherit_locks(group: Arc<LogGroup>, request: InheritLocks, responder: Responder<InheritLocks>) {
+    group.renew_lease(request.header.lease);
+    group.propose_command(Command::InheritLocks(request), responder);
 }
 
 fn open_lease(group: Arc<LogGroup>, request: OpenLease, responder: Responder<OpenLease>) {

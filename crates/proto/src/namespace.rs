@@ -25,6 +25,7 @@ define_methods! {
     204, Reader: HoldFiles => ();
     205, Reader: FindPaths => Vec<Option<StorePath>>;
     206, Reader: WatchNamespace => WatchResult;
+    229, Admin: ReleaseHolds => u64;
     219, Admin: RepeatDeletions => Option<FileId>;
 }
 
@@ -224,6 +225,11 @@ pub struct HoldFiles {
     pub revision: u64,
     pub files: Vec<FileKey>,
 }
+
+/// Ends the holds of each holder that has been silent for longer than `ClusterSettings::lease_timeout`,
+/// and returns the number of those holders.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReleaseHolds {}
 
 /// Repeats what the survivor of the recovered log group `group` may have missed: the record of the
 /// last rename, and the deletions of the removed files from the ID `start`. Returns the `start` of

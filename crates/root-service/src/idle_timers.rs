@@ -16,6 +16,10 @@ impl<K: Copy + Ord> IdleTimers<K> {
         self.0.lock().insert(key, idle_time);
     }
 
+    pub(super) fn get_idle_time(&self, key: K) -> Duration {
+        self.0.lock().get(&key).copied().unwrap_or_default()
+    }
+
     pub(super) fn clear(&self) {
         self.0.lock().clear();
     }

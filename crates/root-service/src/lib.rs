@@ -16,6 +16,7 @@ mod machine;
 mod path_requests;
 mod removals;
 mod rename_order;
+mod silent_holders;
 mod temporary_files;
 pub mod token;
 mod tokens;
@@ -121,6 +122,7 @@ impl RootService {
     pub fn register(self: &Arc<Self>, router: &mut Router) {
         self.register_path_requests(router);
         self.register_administration(router);
+        router.add_async_handler(self, Self::release_holds);
         piecelog_service::register_forwarding(router, &self.context);
     }
 

@@ -1,10 +1,10 @@
-//! `pin ls` and `pin release`.
+//! `pin ls`, `pin release` and `pin release-mounts`.
 
 use std::time::Duration;
 
 use anyhow::Result;
 use clap::{Args, Subcommand};
-use piecelog_admin::{PinStatus, list_pins, release_pins};
+use piecelog_admin::{PinStatus, list_pins, release_holds, release_pins};
 use piecelog_client::{Client, VersionSelector};
 use piecelog_proto::FileId;
 use serde_json::json;
@@ -22,6 +22,9 @@ pub enum PinCommand {
     },
     /// End the pins of a version or file, and print their number; reads that rely on them may fail
     Release(ReleaseCommand),
+    /// Free the removed files that are open on mounts which have been silent for the lease timeout,
+    /// and print the number of those mounts; a mount that returns has lost these files
+    ReleaseMounts,
 }
 
 #[derive(Args)]
@@ -45,6 +48,11 @@ impl PinCommand {
                 let pins = list_pins(client, file).await?;
                 let headers = [">FILE ID", "PATH", ">VERSION", ">PINS", "HOLDER"];
                 options.print_report(&pins, format_table(headers, pins.iter().map(format_row)))
+            }
+            Self::ReleaseMounts => {
+                let mount_count = release_holds(client).await?;
+                options.print_change(&json!({ "released_mount_count": mount_count }), mount_count);
+                Ok(())
             }
             Self::Release(command) => {
                 let pin_count = command.release_pins(client).await?;

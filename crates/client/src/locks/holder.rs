@@ -8,11 +8,13 @@ use std::pin::pin;
 use std::sync::Arc;
 
 use futures::FutureExt;
+use piecelog_proto::log::LeaseHandle;
 use piecelog_proto::log::locks::{Lock, LockKind, LockMode, ReclaimLocks};
 use piecelog_proto::{ByteRange, ErrorKind, GroupId, LeaseId, Result, format_error};
 use piecelog_runtime::sync::Mutex;
 use rangemap::{RangeMap, RangeSet};
 
+use super::inheritance::HolderObserver;
 use super::sent_changes::ChangeEnd;
 use crate::File;
 use crate::lease::{Lease, LeaseError};
@@ -38,8 +40,9 @@ pub struct LockHolder(pub(super) Arc<Holder>);
 
 pub(super) struct Holder {
     pub(super) file: File,
-    kind: LockKind,
-    owner: u64,
+    pub(super) kind: LockKind,
+    pub(super) owner: u64,
+    pub(super) observer: Option<HolderObserver>,
     pub(super) state: Mutex<State>,
     reclaim_lock: tokio::sync::Mutex<()>,
     pub(super) release_lock: tokio::sync::Mutex<()>,
@@ -53,6 +56,8 @@ pub(super) struct State {
     pub(super) unreleased: RangeSet<u64>,
     /// The lease under which the log group has the locks.
     lease: Option<Arc<Lease>>,
+    /// Each lease under which the log group may have locks or requests of the owner.
+    pub(super) used_leases: Vec<LeaseHandle>,
     pub(super) is_revoked: bool,
     pub(super) process_id: u32,
     pub(super) sent_changes: Vec<ChangeEnd>,
@@ -102,10 +107,20 @@ impl Drop for Acquisition<'_> {
 
 impl LockHolder {
     pub fn new(file: &File, kind: LockKind) -> Self {
+        Self::from_owner(file, kind, file.session.environment.generate_random(), None)
+    }
+
+    pub(super) fn from_owner(
+        file: &File,
+        kind: LockKind,
+        owner: u64,
+        observer: Option<HolderObserver>,
+    ) -> Self {
         Self(Arc::new(Holder {
             file: file.require_locks(Default::default()),
             kind,
-            owner: file.session.environment.generate_random(),
+            owner,
+            observer,
             state: Mutex::default(),
             reclaim_lock: Default::default(),
             release_lock: Default::default(),
@@ -188,6 +203,7 @@ impl LockHolder {
             let mut state = self.0.state.lock();
             if state.end_request(acquisition.request_number) {
                 parts.into_iter().for_each(|part| state.ranges.insert(part, request.mode));
+                self.save_state(&state);
                 acquisition.may_have_effect = false;
                 break;
             }
@@ -248,16 +264,18 @@ impl LockHolder {
     pub(super) async fn acquire_lease(&self) -> Result<Arc<Lease>> {
         let (file, _guard) = (&self.0.file, self.0.reclaim_lock.lock().await);
         let previous = self.0.state.lock().lease.clone();
-        if let Some(lease) = previous.clone().filter(|lease| !lease.is_ended()) {
+        if let Some(lease) = previous.filter(|lease| !lease.is_ended()) {
             return Ok(lease);
         }
         if file.session.leases.is_closed() {
             return Err(format_error!(Fenced, "the client of a lock is closed"));
         }
         let deadline = file.session.compute_deadline();
+        let is_new = self.0.state.lock().used_leases.is_empty();
         let (lease, is_reclaimed) = loop {
             let lease = file.acquire_lease(deadline).await?;
-            if previous.is_none() {
+            self.record_lease(lease.get_handle());
+            if is_new {
                 break (lease, false);
             }
             let build_request =
@@ -279,6 +297,7 @@ impl LockHolder {
         let mut state = self.0.state.lock();
         state.is_revoked |= !is_reclaimed && !state.ranges.is_empty();
         state.requests.clear();
+        state.used_leases = vec![lease.get_handle()];
         Ok(state.lease.insert(lease).clone())
     }
 

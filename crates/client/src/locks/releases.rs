@@ -49,6 +49,7 @@ impl LockHolder {
             }
             state.is_revoked &= !state.ranges.is_empty();
             state.add_unreleased_range(range.clone());
+            self.save_state(&state);
         }
         let _guard = ReleaseGuard(self, range.clone());
         let _ = self.send_releases(&range).await;

@@ -8,6 +8,7 @@
 pub(crate) mod append_position;
 pub(crate) mod cached_status;
 pub(crate) mod helper_threads;
+pub(crate) mod job;
 pub(crate) mod memory;
 pub(crate) mod process_files;
 pub(crate) mod short_counts;

@@ -72,6 +72,7 @@ pub(crate) fn find_file_size_limit(thread_id: u32) -> io::Result<Option<u64>> {
 /// The numbers of fields in proc_pid_stat(5).
 #[derive(Clone, Copy)]
 pub(crate) enum StatField {
+    ParentId = 4,
     Flags = 9,
     UserTicks = 14,
     SystemTicks = 15,

@@ -95,7 +95,6 @@ impl Dispatcher {
             request.owner == owner && request.inode_number == open_file.inode_number
         };
         self.locks.release_locks(open_file.file.key(), is_released).await;
-        self.save_unlocks(open_file.file.key());
         open_file.get_writer().map_or(Ok(()), Writer::get_close_error)
     }
 }
@@ -375,10 +374,7 @@ impl AsyncFilesystem for Dispatcher {
         let convert_refusal = |error| convert_resent_refusal(context, error);
         let open_file = self.files.opens.get_item(handle).map_err(convert_refusal)?;
         let (length, is_append) = (data.len() as u32, flags.0 & libc::O_APPEND != 0);
-        let bind_file = || {
-            self.check_lost_locks(context)?;
-            Ok(self.locks.bind_change(context.uid(), &open_file.file))
-        };
+        let bind_file = || self.locks.bind_change(context.uid(), &open_file.file);
         let part = WritePart {
             request_id: get_request_id(context),
             is_resent: is_resent(context),
@@ -494,9 +490,13 @@ impl AsyncFilesystem for Dispatcher {
             return Ok(());
         }
         self.forget_open(handle);
-        let open_file = self.files.opens.remove_item(handle)?;
-        self.locks.release_locks(open_file.file.key(), |request| request.handle == handle).await;
-        self.save_unlocks(open_file.file.key());
+        let open_file = self.files.opens.remove_item(handle);
+        // An open that a successor could not restore still has its locks.
+        let key = open_file.as_ref().map(|open_file| open_file.file.key()).ok();
+        if let Some(key) = key.or_else(|| self.locks.table.find_locked_file(handle)) {
+            self.locks.release_locks(key, |request| request.handle == handle).await;
+        }
+        let open_file = open_file?;
         self.kernel.cache.remove_open(open_file.file.key(), handle);
         let root = open_file.root.clone();
         if Arc::into_inner(open_file).is_some_and(|file| file.is_snapshot()) {
@@ -535,7 +535,6 @@ impl AsyncFilesystem for Dispatcher {
         process_id: u32,
         non_blocking: bool,
     ) -> Result<()> {
-        let _request = self.save_lock(context, handle, lock_type)?;
         let request = self.locks.build_request(context, handle, owner, lock_type)?;
         let request = LockRequest { range: ByteRange::new(start, last + 1), process_id, ..request };
         let request = self.locks.resolve_lock_range(context.pid(), request).await?;
@@ -553,10 +552,9 @@ impl AsyncFilesystem for Dispatcher {
         process_id: u32,
         non_blocking: bool,
     ) -> Result<()> {
-        let _request = self.save_lock(context, handle, lock_type)?;
         let request = self.locks.build_request(context, handle, owner, lock_type)?;
         let request = LockRequest { kind: LockKind::Flock, process_id, ..request };
         let _caller = self.kernel.cache.lookups.register_caller(context.pid());
-        self.locks.set_flock(context, number, request, !non_blocking).await
+        self.locks.set_flock(context, number, request, !non_blocking, is_resent(context)).await
     }
 }

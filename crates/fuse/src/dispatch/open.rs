@@ -62,7 +62,6 @@ impl Dispatcher {
         flags: OpenFlags,
     ) -> Result<NewOpen<'_>> {
         let key = node.get_file_key()?;
-        self.files.check_lost_opens(context.pid(), key)?;
         let list_locks = || self.locks.table.list_change_locks(context.uid(), &[key]);
         self.files.open_file(context.pid(), node, flags, list_locks).await
     }

@@ -25,6 +25,7 @@ use futures::FutureExt;
 use tokio::sync::{RwLock, SetOnce};
 use tokio::time::sleep;
 
+use crate::caller::job::CALLER_THREAD_ID;
 use crate::caller::thread_status::{ThreadStatus, has_exited, is_exiting};
 use crate::dispatch::Dispatcher;
 use crate::dispatch::handshake::KernelOffer;
@@ -60,6 +61,12 @@ impl WaitingDispatcher {
             offer,
             request_lock,
             overdue_close_count,
+        }
+    }
+
+    pub(crate) async fn wait_for_last_close(&self) {
+        while self.dispatcher.count_opens() > 0 {
+            sleep(IDLE_POLL_INTERVAL).await;
         }
     }
 
@@ -99,7 +106,7 @@ impl WaitingDispatcher {
                     return Err(Errno::EIO);
                 }
             }
-            request.await
+            CALLER_THREAD_ID.scope(context.pid(), request).await
         };
         tokio::select! {
             biased;

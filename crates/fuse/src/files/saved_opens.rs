@@ -8,7 +8,6 @@ use futures::{StreamExt, TryFutureExt, stream};
 use piecelog_client::{File, FileKey, MAX_TIMEOUT, Version, VersionSelector};
 use serde::{Deserialize, Serialize};
 
-use crate::caller::thread_status::find_process_id;
 use crate::error::{Result, convert_attempt_error, repeat_attempts};
 use crate::files::Files;
 use crate::files::handles::{Access, OpenFile};
@@ -32,6 +31,7 @@ struct SavedOpen {
     inode_number: u64,
     has_selected_version: bool,
     pinned_version: Option<Version>,
+    is_superseded_by_lock: bool,
     is_writable: bool,
     reads_latest_version: bool,
 }
@@ -60,6 +60,7 @@ impl Files {
                 Access::Snapshot(pinned) => Some(pinned.get_status().version),
                 Access::Latest(_) => None,
             },
+            is_superseded_by_lock: false,
             is_writable: open_file.get_writer().is_some_and(|writer| writer.is_writable),
             reads_latest_version: self.kernel.cache.find_size(key, number).is_some(),
         };
@@ -74,20 +75,21 @@ impl Files {
                 let state_key = StateKey::for_open(handle, OpenPart::File);
                 self.kernel.saved.update_value(state_key, |saved: &mut SavedOpen| {
                     saved.pinned_version = Some(pinned.get_status().version);
+                    saved.is_superseded_by_lock = pinned.state.lock().is_superseded_by_lock;
                 });
             }
         }
     }
 
-    /// Returns the opens that can continue. Those of a file that `is_lost` fail from now on.
-    pub(crate) fn inherit_opens(&self, is_lost: impl Fn(FileKey) -> bool) -> InheritedOpens {
+    /// Returns the opens that can continue.
+    pub(crate) fn inherit_opens(&self) -> InheritedOpens {
         let mut opens = Vec::new();
         for handle in self.kernel.saved.list_handles(OpenPart::File) {
             let key = StateKey::for_open(handle, OpenPart::File);
             let saved: SavedOpen = self.kernel.saved.find_value(key).expect("the key is listed");
             match self.held_files.add_hold(saved.file) {
-                Ok(hold) if !is_lost(saved.file) => opens.push((handle, saved, hold)),
-                _ => self.abandon_open(handle, &saved),
+                Ok(hold) => opens.push((handle, saved, hold)),
+                Err(_) => self.abandon_open(handle),
             }
         }
         InheritedOpens(opens)
@@ -107,19 +109,22 @@ impl Files {
         let mut requests = OpenRequests::new();
         while let Some((handle, access, file, saved, hold)) = accesses.next().await {
             let Ok(access) = access else {
-                self.abandon_open(handle, &saved);
+                self.abandon_open(handle);
                 continue;
             };
             requests.insert(saved.request_id, (INodeNo(saved.number), handle));
             self.insert_restored_open(handle, saved, file, access, hold).await;
         }
-        // This ends the leases of the predecessor, so it must follow the pins that replace theirs.
+        requests
+    }
+
+    /// It ends the leases of the predecessor, so it must follow the pins and locks that replace theirs.
+    pub(crate) async fn restore_writes(&self) {
         for open_file in self.opens.list_items(|_| true) {
             if let Some(writer) = open_file.get_writer() {
                 writer.restore_writes(&open_file.file).await;
             }
         }
-        requests
     }
 
     /// Gives the kernel the current size of each restored open that follows the latest version, because
@@ -150,25 +155,9 @@ impl Files {
             .sum()
     }
 
-    /// Fails while the process of `thread_id` has a lost open of the file `key`. SQLite takes one lock for
-    /// all descriptors of a process, so it would read through a new one without any.
-    pub(crate) fn check_lost_opens(&self, thread_id: u32, key: FileKey) -> Result<()> {
-        let saved = &self.kernel.saved;
-        let is_own_open = |handle| {
-            saved.find_value(StateKey::for_open(handle, OpenPart::Lost))
-                == Some((key, find_process_id(thread_id)))
-        };
-        let has_lost_open = saved.get_generation() > 0
-            && saved.list_handles(OpenPart::Lost).into_iter().any(is_own_open);
-        if has_lost_open { Err(Errno::ESTALE) } else { Ok(()) }
-    }
-
-    fn abandon_open(&self, handle: FileHandle, saved: &SavedOpen) {
+    fn abandon_open(&self, handle: FileHandle) {
         let key = StateKey::for_open(handle, OpenPart::File);
-        self.kernel.saved.save_value(
-            StateKey::for_open(handle, OpenPart::Lost),
-            &(saved.file, saved.process_id),
-        );
+        self.kernel.saved.save_value(StateKey::for_open(handle, OpenPart::Lost), &());
         self.kernel.saved.remove_values(key..=key);
     }
 
@@ -188,6 +177,7 @@ impl Files {
                 .await?;
         // The version may have been read.
         pinned.use_version();
+        pinned.state.lock().is_superseded_by_lock = saved.is_superseded_by_lock;
         Ok(Access::Snapshot(Box::new(pinned)))
     }
 

@@ -110,7 +110,7 @@ impl Writer {
     /// Only the first part of a call calls `bind_file`.
     pub(crate) async fn write_part(
         &self,
-        bind_file: impl FnOnce() -> Result<File>,
+        bind_file: impl FnOnce() -> File,
         part: WritePart,
     ) -> Result<()> {
         let write = async {
@@ -119,7 +119,7 @@ impl Writer {
             let (call, needs_correction) = match self.find_stored_call(&part, inherited).await? {
                 // The kill of the predecessor has also ended its correction.
                 Some(call) => (call, has_predecessor),
-                None => (self.store_call(&bind_file()?, &part).await?, true),
+                None => (self.store_call(&bind_file(), &part).await?, true),
             };
             self.saved.save_stored_call(part.request_id, &call);
             if needs_correction {

@@ -25,6 +25,6 @@ pub(crate) struct Locks {
 
 impl Locks {
     pub(crate) fn new(client: Client, kernel: Arc<KernelState>, files: Arc<Files>) -> Self {
-        Self { client, kernel, files, table: LockTable::default() }
+        Self { table: LockTable::new(kernel.saved.clone()), client, kernel, files }
     }
 }

@@ -56,7 +56,9 @@ impl Locks {
         // The kernel drops the pages of the previous version, because the time changes.
         let result =
             self.kernel.cache.set_exact_size(file.key(), number, pinned.get_status()).await;
-        result.map(|()| true).inspect_err(|_| *pinned.state.lock() = previous)
+        result.inspect_err(|_| *pinned.state.lock() = previous)?;
+        self.files.save_pinned_versions(file.key());
+        Ok(true)
     }
 }
 

@@ -174,7 +174,7 @@ impl Locks {
             }
             return Ok(());
         }
-        let holder = self.table.record_request(open_file, request);
+        let holder = self.table.record_request(context.pid(), open_file, request);
         let mut range_request = RangeRequest { range, mode, process_id, is_ofd_wait: false };
         if kind == LockKind::Flock && holder.excludes(range, LockMode::Exclusive) {
             if acquire_range(&holder, range_request, future::ready(())).await? {

@@ -103,6 +103,7 @@ impl Locks {
                 return Err(refuse_outdated_descriptor());
             }
             pinned.state.lock().is_superseded_by_lock = true;
+            self.files.save_pinned_versions(open_file.file.key());
             // The next read then sends a `getattr`, even if its pages are cached.
             Ok(self.kernel.notifier.wait().inval_inode(number, -1, 0)?)
         };

@@ -24,19 +24,22 @@ const CREATION_TIMEOUT: Duration = Duration::from_secs(1);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 impl Locks {
-    /// Like [`Self::set_lock`], for a `flock` on the node `number`.
+    /// Like [`Self::set_lock`], for a `flock` on the node `number`. If it `is_resent`, a killed mount has
+    /// received it.
     pub(crate) async fn set_flock(
         &self,
         context: &RequestContext,
         number: INodeNo,
         request: LockRequest,
         is_blocking: bool,
+        is_resent: bool,
     ) -> Result<()> {
         let open_file = self.files.opens.get_item(request.handle)?;
         let key = open_file.file.key();
         let [was_held, was_exclusive] = [LockMode::Exclusive, LockMode::Shared].map(|mode| {
             let holder = self.table.find_holder(key, &request);
-            holder.is_some_and(|holder| holder.excludes(request.range, mode))
+            // A killed mount may have obtained the lock for this very request.
+            !is_resent && holder.is_some_and(|holder| holder.excludes(request.range, mode))
         });
         let pinned = match &open_file.access {
             Access::Snapshot(pinned)

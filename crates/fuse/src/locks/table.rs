@@ -1,6 +1,10 @@
 //! The owners of locks on this mount, and the locks that each call requires.
 
 mod deadlocks;
+mod saved_locks;
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 
 use fuser::{FileHandle, LockOwner};
 use parking_lot::Mutex;
@@ -8,8 +12,10 @@ use piecelog_client::{FileKey, LockHolder, RequiredLocks};
 use piecelog_proto::log::locks::{LockKind, LockMode};
 use rustc_hash::FxHashMap;
 
+use crate::caller::job::Job;
 use crate::files::handles::OpenFile;
 use crate::locks::requests::{LockRequest, WHOLE_FILE};
+use crate::saved_state::SavedState;
 
 /// An owner that holds, requests or releases locks of one kind on one file.
 struct Entry {
@@ -18,12 +24,22 @@ struct Entry {
     request: LockRequest,
     /// Whether the owner has locked a descriptor that follows the latest version.
     has_latest_descriptor: bool,
+    /// The job of the last request for an exclusive lock.
+    job: Option<Job>,
+    /// Identifies the saved records.
+    number: u64,
 }
 
 impl Entry {
     fn is_sender_of(&self, request: &LockRequest) -> bool {
         (self.request.kind, self.request.owner, self.request.inode_number)
             == (request.kind, request.owner, request.inode_number)
+    }
+
+    /// A user whom the kernel does not name counts as every user.
+    fn protects_caller(&self, user_id: Option<u32>) -> bool {
+        self.request.user_id.zip(user_id).is_none_or(|(holder, caller)| holder == caller)
+            && self.job.as_ref().is_none_or(Job::includes_caller)
     }
 
     fn has_lock(&self) -> bool {
@@ -35,19 +51,24 @@ impl Entry {
     }
 }
 
-#[derive(Default)]
 pub(crate) struct LockTable {
+    saved: Arc<SavedState>,
+    next_number: AtomicU64,
     entries: Mutex<FxHashMap<FileKey, Vec<Entry>>>,
     /// The blocking `fcntl` requests in progress.
     waits: Mutex<Vec<(FileKey, LockRequest)>>,
 }
 
 impl LockTable {
+    pub(crate) fn new(saved: Arc<SavedState>) -> Self {
+        let next_number = saved.get_counter_start().into();
+        Self { saved, next_number, entries: Mutex::default(), waits: Mutex::default() }
+    }
+
     /// Returns the locks that a change by `user_id` requires, if it concerns the files `keys`.
     ///
     /// An exclusive lock may protect any other file, as a lock file or an SQLite database does, and any
-    /// process of its user may act for its holder, as the command of flock(1) does. A user whom the
-    /// kernel does not name counts as every user.
+    /// process of its user and its job may act for its holder, as the command of flock(1) does.
     pub(crate) fn list_change_locks(
         &self,
         user_id: Option<u32>,
@@ -61,14 +82,7 @@ impl LockTable {
         let entries = table.iter().flat_map(|(key, entries)| {
             let is_changed = keys.contains(key);
             entries.iter().filter(move |entry| match entry.has_exclusive_lock() {
-                true => {
-                    is_changed
-                        || entry
-                            .request
-                            .user_id
-                            .zip(user_id)
-                            .is_none_or(|(holder, caller)| holder == caller)
-                }
+                true => is_changed || entry.protects_caller(user_id),
                 false => is_changed && entry.has_latest_descriptor && entry.has_lock(),
             })
         });
@@ -115,20 +129,25 @@ impl LockTable {
     }
 
     /// Returns the holder that sends `request`, which asks for a lock on `open_file`.
-    pub(crate) fn record_request(&self, open_file: &OpenFile, request: LockRequest) -> LockHolder {
+    pub(crate) fn record_request(
+        &self,
+        thread_id: u32,
+        open_file: &OpenFile,
+        request: LockRequest,
+    ) -> LockHolder {
+        let job =
+            (request.mode == LockMode::Exclusive).then(|| Job::new(thread_id, request.process_id));
         let mut table = self.entries.lock();
         let entries = table.entry(open_file.file.key()).or_default();
         entries.retain(|entry| !entry.holder.is_unused());
         let entry = match entries.iter().position(|entry| entry.is_sender_of(&request)) {
             Some(index) => &mut entries[index],
-            None => entries.push_mut(Entry {
-                holder: LockHolder::new(&open_file.file, request.kind),
-                request,
-                has_latest_descriptor: false,
-            }),
+            None => entries.push_mut(self.create_entry(&open_file.file, request)),
         };
         entry.request = request;
         entry.has_latest_descriptor |= !open_file.is_snapshot();
+        entry.job = job.or(entry.job.take());
+        self.save_entry(open_file.file.key(), entry);
         entry.holder.clone()
     }
 
@@ -140,6 +159,14 @@ impl LockTable {
                 table.remove(&key);
             }
         }
+    }
+
+    /// Returns the file of the locks that were taken through `handle`.
+    pub(crate) fn find_locked_file(&self, handle: FileHandle) -> Option<FileKey> {
+        let table = self.entries.lock();
+        let has_handle =
+            |entries: &[Entry]| entries.iter().any(|entry| entry.request.handle == handle);
+        table.iter().find(|(_, entries)| has_handle(entries)).map(|(&key, _)| key)
     }
 
     pub(crate) fn has_holders(&self, key: FileKey) -> bool {

@@ -35,8 +35,8 @@ const READAHEAD_KIB: &str = "1024";
 
 type Adapter = AsyncAdapter<WaitingDispatcher>;
 
-/// Serves the store on `directory` until it is unmounted. Once `termination` resolves, it detaches
-/// the mount, and serves it until the last file is closed.
+/// Serves the store on `directory` until it is unmounted. Once `termination` resolves, it unmounts
+/// as soon as no file is open.
 pub async fn serve_mount(
     client: Client,
     directory: &Path,
@@ -111,7 +111,7 @@ pub async fn resume_mount(
             .fetch_first_map(Instant::now() + MAX_TIMEOUT)
             .await
             .map_err(io::Error::other)?;
-        layers.waiting.dispatcher.restore_opens(opens).await;
+        layers.waiting.dispatcher.restore_opens(opens).await?;
         layers.kernel.resume_read_guard(guard).await?;
         layers.waiting.accept_requests();
         tracing::warn!(?directory, "resumed the mount of a process that was killed or has crashed");
@@ -163,12 +163,14 @@ impl Layers {
                 saved.is_terminated = true;
                 self.kernel.saved.save_value(StateKey::Session, &saved);
             }
+            let open_count = self.waiting.dispatcher.count_opens();
+            tracing::info!(open_count, "unmounting after the last close");
+            // A running job would create its next file in the directory below the mount.
+            self.waiting.wait_for_last_close().await;
             let detach = move || detach_mount(saved.directory.as_ref(), saved.device);
             if let Err(error) = spawn_blocking(detach).await? {
                 tracing::error!(%error, "cannot detach the mount");
             }
-            let open_count = self.waiting.dispatcher.count_opens();
-            tracing::info!(open_count, "detached; exiting after the last close");
             self.waiting.stop_when_idle().await;
             self.kernel.saved.remove_values(StateKey::Session..=StateKey::Session);
             Ok(())

@@ -10,13 +10,14 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use super::RequestHeader;
-use crate::{ByteRange, FileKey, LeaseId, Request, Role, Version, define_methods};
+use super::{LeaseHandle, RequestHeader};
+use crate::{ByteRange, FileKey, GroupId, LeaseId, Request, Role, Version, define_methods};
 
 define_methods! {
     321, Reader: FindLockConflict => Option<Lock>;
     322, Reader: ReclaimLocks => Option<()>;
     323, Reader: ProbeSharedFlock => Option<Version>;
+    324, Reader: InheritLocks => ();
 }
 
 impl Request for SetLock {
@@ -120,6 +121,15 @@ pub struct ReclaimLocks {
     pub header: RequestHeader,
     pub file: FileKey,
     pub owner: u64,
+}
+
+/// Moves the held locks of `previous` to the lease of `header`, and ends `previous`. No waiting request
+/// is granted one of them meanwhile.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct InheritLocks {
+    pub header: RequestHeader,
+    pub group: GroupId,
+    pub previous: LeaseHandle,
 }
 
 /// Acts like a shared `flock` that is released at once, so it delays no other request. Returns the

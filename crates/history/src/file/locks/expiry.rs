@@ -33,6 +33,25 @@ impl LockTable {
         is_held(self)
     }
 
+    /// Moves the held locks of `previous` to `lease`, except those of an owner that `lease` has too.
+    pub fn move_locks(
+        &mut self,
+        file: FileId,
+        previous: LeaseId,
+        lease: LeaseId,
+        leases: &mut LeaseTable,
+    ) {
+        let held = self.held.iter().filter(|held| held.0 == lease).map(|held| held.1.owner);
+        let waiting = self.waiting.iter().filter(|wait| wait.0.0 == lease).map(|wait| wait.1.owner);
+        let owners = FxHashSet::from_iter(held.chain(waiting).chain([REMOVAL_MARKER.owner]));
+        for (holder, lock) in Arc::make_mut(&mut self.held) {
+            if *holder == previous && !owners.contains(&lock.owner) {
+                *holder = lease;
+            }
+        }
+        self.update_locked_files(lease, file, leases);
+    }
+
     /// Returns whether a shared `flock` would be granted, and then revokes what that would revoke.
     pub fn probe_shared_flock(&mut self) -> bool {
         let range = ByteRange::new(0, u64::MAX);

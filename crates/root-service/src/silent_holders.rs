@@ -1,0 +1,26 @@
+//! Lets an operator end the holds of failed mounts, which otherwise last for `hold_timeout`.
+
+use std::sync::Arc;
+
+use piecelog_namespace::NamespaceCommand;
+use piecelog_proto::RpcError;
+use piecelog_proto::namespace::ReleaseHolds;
+
+use super::RootService;
+use super::machine::RootCommand;
+
+impl RootService {
+    pub(super) async fn release_holds(self: Arc<Self>, _: ReleaseHolds) -> Result<u64, RpcError> {
+        self.get_leading_replica()?;
+        let timeout = self.context.cluster_router.get_map().settings.lease_timeout;
+        let mut released_count = 0;
+        for holder in self.query_latest(|state| state.namespace.holds.list_holders()).await? {
+            if self.holder_timers.get_idle_time(holder) > timeout {
+                let command = NamespaceCommand::ExpireHolder { holder };
+                self.execute_command(RootCommand::Namespace(command)).await?;
+                released_count += 1;
+            }
+        }
+        Ok(released_count)
+    }
+}
