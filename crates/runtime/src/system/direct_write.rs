@@ -1,8 +1,10 @@
 //! Durable `O_DIRECT` writes through io_uring.
 //!
 //! A buffered write and its fdatasync wake a thread four times in sequence. Here a kernel thread
-//! issues the write and the cache flush, and wakes only the thread that takes the result.
+//! issues the write and the cache flush, and wakes only the thread that takes the result. Each event
+//! loop has its own ring, so that thread is the one that submitted the write.
 
+use std::cell::RefCell;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::OpenOptionsExt;
 use std::sync::Arc;
@@ -18,6 +20,8 @@ use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 use tokio::sync::{OnceCell, oneshot};
 
+use crate::event_loop::get_current_index;
+
 const BLOCK_BYTES: usize = 4096;
 /// The data is copied on the calling thread, which a larger write would occupy for too long.
 const MAX_WRITE_BYTES: usize = 1 << 20;
@@ -25,8 +29,27 @@ const MAX_WRITE_BYTES: usize = 1 << 20;
 const RING_ENTRY_COUNT: u32 = 512;
 const SUBMISSION_RETRY_DELAY: Duration = Duration::from_millis(1);
 
+thread_local! {
+    /// The ring of an event loop, from its first direct write on.
+    static LOOP_RING: RefCell<Option<Arc<WriteRing>>> = const { RefCell::new(None) };
+}
+
+/// Returns `None` on the pool, or if the process has no file descriptor or memory for a ring.
+fn get_loop_ring() -> Option<Arc<WriteRing>> {
+    get_current_index()?;
+    LOOP_RING.with_borrow_mut(|loop_ring| {
+        if loop_ring.is_none() {
+            let (ring, completion_task) = WriteRing::create().ok()?;
+            tokio::spawn(completion_task);
+            *loop_ring = Some(ring);
+        }
+        loop_ring.clone()
+    })
+}
+
 /// Performs the direct writes of one open file.
 pub(super) struct DirectWriter {
+    /// The ring of the pool.
     ring: Arc<WriteRing>,
     /// Holds `None` if the file system does not support `O_DIRECT`.
     direct_file: OnceCell<Option<Arc<fs::File>>>,
@@ -53,7 +76,8 @@ impl DirectWriter {
             super::file_system::run_system_call(move || reopen_direct(&file)).await.ok()
         };
         let Some(file) = self.direct_file.get_or_init(open_file).await else { return Ok(false) };
-        match self.ring.write_buffers(file, offset, buffers).await {
+        let ring = get_loop_ring().unwrap_or_else(|| self.ring.clone());
+        match ring.write_buffers(file, offset, buffers).await {
             // The disk has larger blocks, or the kernel lacks the operation. Nothing was written.
             Err(error) if error.kind() == io::ErrorKind::InvalidInput => Ok(false),
             // The kernel could not start its thread, because of RLIMIT_NPROC or a cgroup's `pids.max`.
@@ -210,6 +234,29 @@ mod tests {
             assert_eq!(read_written_bytes(), expected);
         })
         .unwrap();
+    }
+
+    #[test]
+    fn a_write_on_an_event_loop_completes_while_the_pool_is_blocked() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("file");
+        run_node_runtime(NonZero::<usize>::MIN, 1, async |environment| {
+            let file = environment.file_system().open_file(&path, OpenMode::Create).await.unwrap();
+            let (start_sender, start) = oneshot::channel();
+            let (result_sender, result) = std::sync::mpsc::channel();
+            let blocked_task = environment.spawn(async move {
+                start_sender.send(()).unwrap();
+                result.recv_timeout(Duration::from_secs(30))
+            });
+            let _writer = environment.spawn_on_event_loop(0, async move {
+                start.await.unwrap();
+                let write = file.write_direct_at(0, vec![vec![1; BLOCK_BYTES].into()]);
+                result_sender.send(write.await).unwrap();
+            });
+            blocked_task.await.expect("the write needs no task of the pool").unwrap();
+        })
+        .unwrap();
+        assert_eq!(fs::read(&path).unwrap(), [1; BLOCK_BYTES]);
     }
 
     #[test]
