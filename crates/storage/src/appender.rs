@@ -78,6 +78,10 @@ impl Appender {
         Self { volumes: VolumeAppender::new(disk.clone(), catalog), disk, priority, segments }
     }
 
+    pub fn uses_volume(&self, piece: &Piece) -> bool {
+        needs_volume(piece, &self.disk.options)
+    }
+
     /// Durably writes a prefix of `pieces` that is not empty. The caller must add the result to
     /// the catalog before the next call, which may close the container.
     pub async fn append_batch(

@@ -89,7 +89,7 @@ impl DiskSet {
         let set = Arc::new(Self {
             environment: environment.clone(),
             options,
-            writers: Writers::new(catalog.clone()),
+            writers: Writers::new(environment.clone(), catalog.clone()),
             catalog,
             paths: directories.iter().map(|directory| directory.path.clone()).collect(),
             states: Mutex::new(directories.iter().map(|_| DiskState::Opening).collect()),
@@ -182,8 +182,8 @@ impl DiskSet {
         self.openings.send_replace(());
         // The other disks name this one before it takes a piece.
         self.store_lists().await;
-        tasks.extend(self.writers.add_disk(&disk));
         tasks.extend([
+            self.writers.add_disk(&disk, catalog),
             environment.spawn_computation(Cleaner::new(disk.clone(), catalog.clone()).run()),
             environment.spawn_computation(SpaceManager::new(disk.clone(), catalog.clone()).run()),
             environment.spawn_computation(monitor_containers(disk.clone(), catalog.clone())),

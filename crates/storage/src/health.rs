@@ -71,6 +71,8 @@ pub async fn report_slow_opening<T>(directory: &Path, opening: impl Future<Outpu
 pub(crate) struct DiskHealth {
     /// The time at which the failure was detected, and its error.
     failure: Mutex<Option<(Instant, String)>>,
+    /// Whether `failure` is set. Every put reads it.
+    has_failed: AtomicBool,
     /// Whether the pieces of a failed disk are being replaced on another one.
     is_evacuating: AtomicBool,
     probe_requests: Notify,
@@ -91,7 +93,7 @@ impl DiskHealth {
     }
 
     pub fn has_failed(&self) -> bool {
-        self.failure.lock().is_some()
+        self.has_failed.load(Relaxed)
     }
 
     pub fn is_evacuating(&self) -> bool {
@@ -100,8 +102,17 @@ impl DiskHealth {
 
     /// Records `error`, unless the disk has already failed.
     pub fn record_failure(&self, error: &io::Error, is_evacuating: bool) {
-        self.failure.lock().get_or_insert_with(|| (Instant::now(), error.to_string()));
+        let mut failure = self.failure.lock();
+        failure.get_or_insert_with(|| (Instant::now(), error.to_string()));
+        self.has_failed.store(true, Relaxed);
         self.is_evacuating.fetch_or(is_evacuating, Relaxed);
+    }
+
+    fn clear_failure(&self) {
+        let mut failure = self.failure.lock();
+        *failure = None;
+        self.has_failed.store(false, Relaxed);
+        self.is_evacuating.store(false, Relaxed);
     }
 
     pub fn request_probe(&self) {
@@ -189,8 +200,8 @@ pub(crate) async fn monitor_disk(disk: Arc<Disk>, disk_set: Arc<DiskSet>) {
                 }
             }
             _ => {
-                (failure_count, marking_task, *disk.health.failure.lock()) = (0, None, None);
-                disk.health.is_evacuating.store(false, Relaxed);
+                (failure_count, marking_task) = (0, None);
+                disk.health.clear_failure();
             }
         }
     }

@@ -21,6 +21,8 @@ pub struct StoreOptions {
     pub reserved_bytes: u64,
     /// A put fails with `Overloaded` while this many bytes wait for each writer.
     pub max_queued_bytes: u64,
+    /// An upload also fails with `Overloaded` while a put has waited this long for each writer.
+    pub max_queue_delay: Duration,
     /// A batch takes no further piece once it has this size.
     pub max_batch_bytes: u64,
     /// Pieces of at least this size have their own writer, so that they do not delay small ones.
@@ -54,6 +56,7 @@ impl Default for StoreOptions {
             capacity_bytes: None,
             reserved_bytes: 1 << 30,
             max_queued_bytes: 96 << 20,
+            max_queue_delay: Duration::from_secs(1),
             max_batch_bytes: 8 << 20,
             large_piece_bytes: 256 << 10,
             overflow_writer_count: 2,

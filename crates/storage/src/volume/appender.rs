@@ -63,7 +63,7 @@ impl VolumeAppender {
                         && volume.count_free_bytes() < self.disk.options.volume_bytes / 4
                     {
                         let opening = open_volume(self.disk.clone(), self.catalog.clone());
-                        self.next_volume = Some(self.disk.environment.spawn_computation(opening));
+                        self.next_volume = Some(self.disk.environment.spawn(opening));
                     }
                     self.volume = Some(volume);
                     return Ok(stored_pieces);
@@ -106,7 +106,9 @@ impl VolumeAppender {
 /// Reopens the volume with the most dead space, or creates one if none has enough.
 async fn open_volume(disk: Arc<Disk>, catalog: SharedCatalog) -> io::Result<OwnedVolume> {
     while let Some(id) = select_reusable_volume(&list_containers(&catalog, &disk), &disk.options) {
-        match OwnedVolume::acquire(&catalog, id, true).await {
+        let catalog = catalog.clone();
+        let acquisition = async move { OwnedVolume::acquire(&catalog, id, true).await };
+        match disk.environment.spawn_computation(acquisition).await {
             Ok(Some(volume)) => return Ok(volume),
             Ok(None) => {}
             Err(error) => {

@@ -1,10 +1,16 @@
 //! Puts, reads and listings on a healthy disk.
 
+use std::sync::Arc;
+
+use futures::future::join_all;
 use piecelog_proto::checksum::compute_checksum;
 use piecelog_proto::limits::MAX_PIECE_BYTES;
 use piecelog_proto::storage::{Fragment, FragmentStatus};
 use piecelog_proto::{ErrorKind, RpcError, StorageGroupId};
-use piecelog_storage::{PieceError, PutCause};
+use piecelog_sim_platform::DirectoryFault;
+use piecelog_storage::{PieceError, PieceStore, PutCause, StoreOptions};
+use tokio::sync::oneshot;
+use tokio::time::sleep;
 
 use crate::fixture::{
     Setup, build_copy_id, build_id, build_piece, build_piece_with_length, get_error_kind,
@@ -87,6 +93,55 @@ fn flush_waits_for_earlier_puts_and_a_full_queue_refuses_more() {
         fixture.store.flush().await;
         assert_eq!(fixture.store.get_statistics().piece_count, 10);
         assert_eq!(fixture.store.put_piece(piece).await, Ok(()));
+    });
+}
+
+#[test]
+fn a_queue_behind_a_hung_disk_refuses_new_pieces_after_its_delay_limit() {
+    let mut setup = Setup::default();
+    setup.options.overflow_writer_count = 0;
+    setup.run(1, async |mut fixture| {
+        let build_piece = |number| build_piece_with_length(number, 5000);
+        fixture.put_piece(build_piece(0)).await.unwrap();
+        let (store, disk) = (&fixture.store, fixture.machine.disk());
+        disk.set_directory_fault(Some(("/pieces".into(), DirectoryFault::HungWrites)));
+        // The writer takes the first put, and the other two wait for it.
+        for number in 1..4 {
+            store.submit_put(build_piece(number), PutCause::Upload, Result::unwrap);
+            sleep(fixture.setup.options.max_queue_delay * 3 / 4).await;
+        }
+        assert_eq!(store.put_piece(build_piece(4)).await, Err(RpcError::Overloaded));
+        assert_eq!(store.put_piece(build_piece(0)).await, Ok(()));
+        disk.set_directory_fault(None);
+        store.flush().await;
+        assert_eq!(store.put_piece(build_piece(4)).await, Ok(()));
+        assert_eq!(store.get_statistics().piece_count, 5);
+    });
+}
+
+#[test]
+fn puts_of_several_event_loops_share_a_flush_and_complete_on_their_own_loops() {
+    Setup::default().run(1, async |fixture| {
+        let environment = fixture.machine.start_process();
+        let (directories, options) = (&fixture.setup.directories, StoreOptions::default());
+        let store = Arc::new(PieceStore::open(&environment, directories, options).await.unwrap());
+        store.put_piece(build_piece_with_length(100, 8192)).await.unwrap();
+        let initial_count = fixture.machine.disk().count_operations();
+        let put_on_loop = |number| {
+            let (store, own_environment) = (store.clone(), environment.clone());
+            environment.spawn_on_event_loop(number as usize % 2, async move {
+                let (sender, receiver) = oneshot::channel();
+                let piece = build_piece_with_length(number, 8192);
+                store.submit_put(piece, PutCause::Upload, move |result| {
+                    sender.send((result, own_environment.get_event_loop_index())).unwrap();
+                });
+                receiver.await.unwrap()
+            })
+        };
+        let expected = Vec::from_iter((0..20).map(|number| (Ok(()), Some(number % 2))));
+        assert_eq!(join_all((0..20).map(put_on_loop)).await, expected);
+        let operation_count = fixture.machine.disk().count_operations() - initial_count;
+        assert!(operation_count <= 6, "20 puts took {operation_count} disk operations");
     });
 }
 
