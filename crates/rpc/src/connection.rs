@@ -3,7 +3,6 @@
 //! A request is written at most once, so the transport never repeats an attempt (I2). A call fails
 //! with `Refused` only if its frame was withdrawn before the writer took it.
 
-use std::convert::Infallible;
 use std::io;
 use std::marker::PhantomData;
 use std::pin::Pin;
@@ -14,19 +13,16 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::FutureExt;
 use piecelog_proto::{NodeId, Request, RpcError};
-use piecelog_runtime::Stream;
 use piecelog_runtime::sync::Mutex;
 use rustc_hash::FxHashMap;
-use tokio::io::AsyncRead;
-use tokio::runtime::{Handle, RuntimeFlavor};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, Sleep};
 
 use crate::Payload;
-use crate::frame::{FrameHeader, InboundFrame, MAX_FRAME_BYTES, OutboundFrame, read_frame};
+use crate::frame::{FrameHeader, InboundFrame, OutboundFrame};
 use crate::handshake::HandshakeError;
 use crate::send_queue::SendQueue;
-use crate::shared_stream::SharedStream;
+use crate::transport::Transport;
 
 /// Silence is counted in ticks, not elapsed time, so that a pause of this process does not count.
 const KEEPALIVE_TICK: Duration = Duration::from_secs(2);
@@ -37,8 +33,6 @@ const IDLE_TICK_COUNT: u32 = 15;
 const WAITING_TICK_COUNT: u32 = 2;
 /// A connection fails after this many silent ticks that follow a sent frame.
 const TIMEOUT_TICK_COUNT: u32 = 5;
-/// On a single thread, the caller of a response this large runs next, while it is in the CPU cache.
-const LARGE_PAYLOAD_BYTES: usize = 256 << 10;
 
 /// A first handshake may take this long before the connection counts as silent. Thousands of clients
 /// may start together, and avoiding the node would only add handshakes with others.
@@ -203,15 +197,13 @@ impl Connection {
     }
 
     /// Transfers frames until the stream fails.
-    pub(crate) async fn transfer_frames(&self, stream: Box<dyn Stream>) -> io::Error {
-        let stream = SharedStream::new(stream);
-        let Err(error) = tokio::select! {
+    pub(crate) async fn transfer_frames(&self, mut transport: Transport) -> io::Error {
+        let deliver_response = |frame| self.deliver_response(frame);
+        tokio::select! {
             biased;
-            result = self.queue.run_writer(&stream) => result,
-            result = self.receive_responses(&stream) => result,
-            result = self.monitor_liveness() => result,
-        };
-        error
+            error = transport.transfer_frames(&self.queue, usize::MAX, deliver_response) => error,
+            error = self.monitor_liveness() => error,
+        }
     }
 
     /// Fails every pending and later call. The writer must have stopped.
@@ -235,20 +227,6 @@ impl Connection {
         }
     }
 
-    async fn receive_responses(
-        &self,
-        mut reader: impl AsyncRead + Unpin,
-    ) -> io::Result<Infallible> {
-        loop {
-            let frame = read_frame(&mut reader, MAX_FRAME_BYTES).await?;
-            let is_large = frame.payload.len() >= LARGE_PAYLOAD_BYTES;
-            self.deliver_response(frame);
-            if is_large && Handle::current().runtime_flavor() == RuntimeFlavor::CurrentThread {
-                tokio::task::yield_now().await;
-            }
-        }
-    }
-
     fn deliver_response(&self, frame: InboundFrame) {
         let mut state = self.state.lock();
         (state.unanswered_time, state.keepalive_time, state.silent_tick_count) = (None, None, 0);
@@ -260,14 +238,14 @@ impl Connection {
         }
     }
 
-    async fn monitor_liveness(&self) -> io::Result<Infallible> {
+    async fn monitor_liveness(&self) -> io::Error {
         loop {
             tokio::time::sleep(KEEPALIVE_TICK).await;
             let mut state = self.state.lock();
             state.silent_tick_count += 1;
             match (state.unanswered_time.is_some(), state.silent_tick_count) {
                 (true, TIMEOUT_TICK_COUNT) => {
-                    return Err(io::Error::new(io::ErrorKind::TimedOut, "keepalive timed out"));
+                    return io::Error::new(io::ErrorKind::TimedOut, "keepalive timed out");
                 }
                 (false, WAITING_TICK_COUNT) if state.pending_calls.is_empty() => {}
                 (_, WAITING_TICK_COUNT) | (false, IDLE_TICK_COUNT) => {

@@ -5,14 +5,15 @@ use std::time::Duration;
 
 use piecelog_proto::cluster::Endpoint;
 use piecelog_proto::{FORMAT_VERSION, Result, RpcError, format_error};
+use piecelog_runtime::Environment;
 use piecelog_runtime::watch::read_watch;
-use piecelog_runtime::{Environment, Stream};
 use tokio::sync::watch;
 
 use crate::ClusterAccess;
 use crate::connection::Connection;
 use crate::handshake::{HandshakeError, Hello, send_hello};
-use crate::tls::ClientTransport;
+use crate::tls::TlsConnector;
+use crate::transport::Transport;
 
 /// The limit for TLS and authentication, during which a node may be serving thousands of others.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -26,13 +27,13 @@ pub(crate) struct Connector {
 #[derive(Clone)]
 struct Credentials {
     access: Arc<ClusterAccess>,
-    transport: ClientTransport,
+    tls: TlsConnector,
 }
 
 impl Credentials {
     fn new(access: ClusterAccess) -> Result<Self> {
-        let transport = ClientTransport::new(access.ca_certificate.as_deref())?;
-        Ok(Self { access: Arc::new(access), transport })
+        let tls = TlsConnector::new(access.ca_certificate.as_deref())?;
+        Ok(Self { access: Arc::new(access), tls })
     }
 }
 
@@ -75,13 +76,13 @@ impl Connector {
         let mut updates = self.credentials.subscribe();
         let credentials = read_watch(&self.credentials);
         // Boxing frees the large state of the TLS handshake when it ends.
-        let result = Box::pin(self.open_stream(&address, &credentials)).await;
+        let result = Box::pin(self.open_transport(&address, &credentials)).await;
         connection.finish_connecting();
         let has_other_token = |new: &Credentials| new.access.token != credentials.access.token;
         let cause = match result {
-            Ok(stream) => HandshakeError::Rejected(RpcError::Refused(tokio::select! {
+            Ok(transport) => HandshakeError::Rejected(RpcError::Refused(tokio::select! {
                 biased;
-                error = connection.transfer_frames(stream) => error.to_string(),
+                error = connection.transfer_frames(transport) => error.to_string(),
                 _ = updates.wait_for(has_other_token) => "the token was replaced".into(),
             })),
             Err(error) => error,
@@ -90,11 +91,11 @@ impl Connector {
         connection.fail_calls(cause);
     }
 
-    async fn open_stream(
+    async fn open_transport(
         &self,
         address: &str,
-        Credentials { access, transport }: &Credentials,
-    ) -> Result<Box<dyn Stream>, HandshakeError> {
+        Credentials { access, tls }: &Credentials,
+    ) -> Result<Transport, HandshakeError> {
         let stream = self.environment.network().connect(address).await?;
         let hello = Hello {
             format_version: FORMAT_VERSION,
@@ -104,9 +105,9 @@ impl Connector {
             is_for_consensus: self.environment.is_bound_to_consensus_loop(),
         };
         let handshake = async {
-            let mut stream = transport.wrap_stream(stream).await?;
-            send_hello(&mut stream, &hello).await?;
-            Ok(stream)
+            let mut transport = tls.wrap_stream(stream).await?;
+            send_hello(&mut transport, &hello).await?;
+            Ok(transport)
         };
         tokio::time::timeout(HANDSHAKE_TIMEOUT, handshake).await.map_err(std::io::Error::from)?
     }

@@ -20,7 +20,6 @@ use piecelog_proto::{NodeId, Result, codec, format_error};
 use piecelog_runtime::DataSource;
 use serde::Serialize;
 use smallvec::SmallVec;
-use tokio::io::{AsyncRead, AsyncReadExt};
 
 const HEADER_BYTES: usize = 30;
 const CHECKSUM_BYTES: usize = 4;
@@ -32,8 +31,8 @@ pub(crate) const KEEPALIVE_METHOD: u16 = 0;
 pub struct Payload(SmallVec<[DataSource; 1]>);
 
 impl Payload {
-    pub(crate) fn list_sources(&self) -> &[DataSource] {
-        &self.0
+    pub(crate) fn into_sources(self) -> impl Iterator<Item = DataSource> {
+        self.0.into_iter()
     }
 
     fn len(&self) -> usize {
@@ -144,6 +143,21 @@ impl ReceivedHeader {
         let header = FrameHeader { method, call_id, recipient, revision };
         Self { checksum, body_length, payload_length, header }
     }
+
+    /// Returns the total length of the body and the payload.
+    fn check_length(&self, max_length: usize) -> io::Result<usize> {
+        let Self { body_length, payload_length, .. } = *self;
+        let message = match body_length + payload_length {
+            length if length > max_length => {
+                format!("frame length {length} exceeds the limit of {max_length} bytes")
+            }
+            _ if body_length > MAX_BODY_BYTES || payload_length > MAX_PAYLOAD_BYTES => format!(
+                "body length {body_length} or payload length {payload_length} exceeds its limit"
+            ),
+            length => return Ok(length),
+        };
+        Err(io::Error::new(io::ErrorKind::InvalidData, message))
+    }
 }
 
 /// If `bytes` starts with a whole frame, returns its length and whether it is a notification.
@@ -156,53 +170,68 @@ pub fn inspect_frame(bytes: &[u8]) -> Option<(usize, bool)> {
         .then_some((length, header.call_id == 0 && header.method != KEEPALIVE_METHOD))
 }
 
-/// Reads one frame. One whose body and payload exceed `max_length` is refused before allocation.
-pub(crate) async fn read_frame(
-    reader: &mut (impl AsyncRead + Unpin),
-    max_length: usize,
-) -> io::Result<InboundFrame> {
-    let mut header_bytes = [0; HEADER_BYTES];
-    reader.read_exact(&mut header_bytes).await?;
-    let ReceivedHeader { checksum, body_length, payload_length, header } =
-        ReceivedHeader::decode(&header_bytes);
-    let length = body_length + payload_length;
-    if length > max_length {
-        let message = format!("frame length {length} exceeds the limit of {max_length} bytes");
-        return Err(io::Error::new(io::ErrorKind::InvalidData, message));
-    }
-    if body_length > MAX_BODY_BYTES || payload_length > MAX_PAYLOAD_BYTES {
-        let message = format!(
-            "body length {body_length} or payload length {payload_length} exceeds its limit"
-        );
-        return Err(io::Error::new(io::ErrorKind::InvalidData, message));
+/// Collects the bytes of one frame after another.
+#[derive(Default)]
+pub(crate) struct FrameDecoder {
+    buffer: Vec<u8>,
+    /// The length of the frame in `buffer`, or 0 until its header is complete.
+    length: usize,
+}
+
+impl FrameDecoder {
+    pub(crate) fn count_missing_bytes(&self) -> usize {
+        self.length.saturating_sub(self.buffer.len())
     }
 
-    let mut buffer = Vec::with_capacity(HEADER_BYTES + length).limit(HEADER_BYTES + length);
-    buffer.put_slice(&header_bytes);
-    while buffer.has_remaining_mut() {
-        if reader.read_buf(&mut buffer).await? == 0 {
-            return Err(io::ErrorKind::UnexpectedEof.into());
+    /// Consumes `input` up to the end of the next frame. One whose body and payload exceed
+    /// `max_length` is refused before allocation.
+    pub(crate) fn take_frame(
+        &mut self,
+        input: &mut &[u8],
+        max_length: usize,
+    ) -> io::Result<Option<InboundFrame>> {
+        if self.length == 0 {
+            if !self.buffer.is_empty() || input.len() < HEADER_BYTES {
+                self.fill_buffer(input, HEADER_BYTES);
+            }
+            let Some(header) = self.buffer.first_chunk().or(input.first_chunk()) else {
+                return Ok(None);
+            };
+            self.length = HEADER_BYTES + ReceivedHeader::decode(header).check_length(max_length)?;
+            self.buffer.reserve_exact(self.length - self.buffer.len());
         }
+        self.fill_buffer(input, self.length);
+        if self.buffer.len() < self.length {
+            return Ok(None);
+        }
+        let mut body = Bytes::from(std::mem::take(self).buffer);
+        let ReceivedHeader { checksum, body_length, header, .. } =
+            ReceivedHeader::decode(body.first_chunk().expect("the frame is complete"));
+        let payload = body.split_off(HEADER_BYTES + body_length);
+        if compute_checksum(&body[CHECKSUM_BYTES..]) != checksum {
+            return Err(io::Error::new(io::ErrorKind::InvalidData, "frame checksum mismatch"));
+        }
+        body.advance(HEADER_BYTES);
+        Ok(Some(InboundFrame { header, body, payload }))
     }
-    let mut body = Bytes::from(buffer.into_inner());
-    let payload = body.split_off(HEADER_BYTES + body_length);
-    if compute_checksum(&body[CHECKSUM_BYTES..]) != checksum {
-        return Err(io::Error::new(io::ErrorKind::InvalidData, "frame checksum mismatch"));
+
+    fn fill_buffer(&mut self, input: &mut &[u8], length: usize) {
+        let prefix;
+        (prefix, *input) = input.split_at(input.len().min(length - self.buffer.len()));
+        self.buffer.extend_from_slice(prefix);
     }
-    body.advance(HEADER_BYTES);
-    Ok(InboundFrame { header, body, payload })
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
-    #[tokio::test]
-    async fn a_receiver_limits_the_body_and_the_payload_separately() {
+    #[test]
+    fn a_receiver_limits_the_body_and_the_payload_separately() {
         for (offset, max_length) in [(4, MAX_BODY_BYTES), (8, MAX_PAYLOAD_BYTES)] {
             let mut header = [0; HEADER_BYTES];
             header[offset..offset + 4].copy_from_slice(&(max_length as u32 + 1).to_le_bytes());
-            let result = read_frame(&mut &header[..], MAX_FRAME_BYTES).await;
+            let result = FrameDecoder::default().take_frame(&mut &header[..], MAX_FRAME_BYTES);
             assert_eq!(result.err().map(|error| error.kind()), Some(io::ErrorKind::InvalidData));
         }
     }

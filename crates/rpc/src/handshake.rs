@@ -9,16 +9,12 @@ use std::sync::Arc;
 use bytes::Bytes;
 use piecelog_proto::cluster::Endpoint;
 use piecelog_proto::{ClusterId, FORMAT_VERSION, MIN_FORMAT_VERSION, Role, RpcError, codec};
-use piecelog_runtime::Stream;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tokio::io::AsyncWriteExt;
 
-use crate::frame::{FrameHeader, OutboundFrame, read_frame};
+use crate::frame::{FrameHeader, OutboundFrame};
+use crate::transport::Transport;
 use crate::{Authenticator, Payload, Peer, Secret};
-
-/// The limit for a frame from a peer that has not authenticated yet.
-const MAX_HANDSHAKE_BYTES: usize = 4096;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Hello {
@@ -59,24 +55,24 @@ impl From<io::Error> for HandshakeError {
 }
 
 pub(crate) async fn send_hello(
-    stream: &mut impl Stream,
+    transport: &mut Transport,
     hello: &Hello,
 ) -> Result<(), HandshakeError> {
-    write_message(stream, hello).await?;
-    let body = read_body(stream).await?;
+    write_message(transport, hello).await?;
+    let body = read_body(transport).await?;
     if is_positional(&body) { Err(HandshakeError::EarlierRelease) } else { decode_body(&body)? }
 }
 
 /// Authenticates the client, and returns whether its connection is for consensus. The caller reports
 /// the result with [`send_handshake_result`].
 pub(crate) async fn receive_hello(
-    stream: &mut impl Stream,
+    transport: &mut Transport,
     cluster_id: ClusterId,
     authenticator: &dyn Authenticator,
 ) -> Result<(Arc<Peer>, bool), HandshakeError> {
-    let body = read_body(stream).await?;
+    let body = read_body(transport).await?;
     if is_positional(&body) {
-        refuse_earlier_release(stream, &body).await?;
+        refuse_earlier_release(transport, &body).await?;
         return Err(HandshakeError::EarlierRelease);
     }
     let hello: Hello = decode_body(&body)?;
@@ -96,17 +92,17 @@ pub(crate) async fn receive_hello(
 }
 
 pub(crate) async fn send_handshake_result(
-    stream: &mut impl Stream,
+    transport: &mut Transport,
     result: Result<(), &HandshakeError>,
 ) -> io::Result<()> {
-    write_message(stream, &result).await
+    write_message(transport, &result).await
 }
 
 /// Answers in the encoding of formats 1 to 3. The program closes the connection after that frame.
 ///
 /// A client gets a final error. A node would take such an error for the result of its request, so it
 /// gets that of an unreachable peer: a mixed cluster behaves like a partitioned one.
-async fn refuse_earlier_release(stream: &mut impl Stream, hello: &[u8]) -> io::Result<()> {
+async fn refuse_earlier_release(transport: &mut Transport, hello: &[u8]) -> io::Result<()> {
     /// The format version, the cluster ID, the token, and a node's own ID and address.
     type PositionalHello<'a> = (u32, u64, &'a str, Option<(Option<u64>, &'a str)>);
     let variant_indexes: &[u8] = match codec::compact::decode::<PositionalHello>(hello) {
@@ -123,24 +119,23 @@ async fn refuse_earlier_release(stream: &mut impl Stream, hello: &[u8]) -> io::R
         body.extend(variant_indexes);
         codec::compact::encode_into(&message, body);
     };
-    write_frame(stream, write_body).await
+    write_frame(transport, write_body).await
 }
 
-async fn write_message(stream: &mut impl Stream, message: &impl Serialize) -> io::Result<()> {
-    write_frame(stream, |body| codec::encode_into(message, body)).await
+async fn write_message(transport: &mut Transport, message: &impl Serialize) -> io::Result<()> {
+    write_frame(transport, |body| codec::encode_into(message, body)).await
 }
 
 async fn write_frame(
-    stream: &mut impl Stream,
+    transport: &mut Transport,
     write_body: impl FnOnce(&mut Vec<u8>),
 ) -> io::Result<()> {
     let frame = OutboundFrame::build(FrameHeader::default(), write_body, Payload::default());
-    stream.write_all(&frame.map_err(io::Error::other)?.header_and_body).await?;
-    stream.flush().await
+    transport.send_handshake_frame(frame.map_err(io::Error::other)?).await
 }
 
-async fn read_body(stream: &mut impl Stream) -> io::Result<Bytes> {
-    Ok(read_frame(stream, MAX_HANDSHAKE_BYTES).await?.body)
+async fn read_body(transport: &mut Transport) -> io::Result<Bytes> {
+    Ok(transport.receive_handshake_frame().await?.body)
 }
 
 /// A message of formats 1 to 3 starts with the format version 1, or with the index of `Ok` or `Err`.

@@ -24,9 +24,9 @@ mod router;
 mod seen_revisions;
 mod send_queue;
 mod server;
-mod shared_stream;
 mod statistics;
 mod tls;
+mod transport;
 
 pub use authentication::{Authenticator, Grant, Peer};
 pub use backoff::compute_backoff;

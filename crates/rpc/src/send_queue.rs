@@ -4,14 +4,12 @@
 //! waits for at most one batch of bulk data, and neither class can starve the other.
 
 use std::collections::VecDeque;
-use std::convert::Infallible;
-use std::io;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::task::Waker;
 
 use piecelog_runtime::sync::Mutex;
-use tokio::sync::Notify;
 
 use crate::frame::OutboundFrame;
-use crate::shared_stream::SharedStream;
 
 /// The writer takes frames of each class until it has this many bytes. The rest can be withdrawn.
 const WRITE_BATCH_BYTES: usize = 256 << 10;
@@ -20,10 +18,17 @@ const MIN_BULK_PAYLOAD_BYTES: usize = 64 << 10;
 
 #[derive(Default)]
 pub(crate) struct SendQueue {
+    state: Mutex<State>,
+    /// The length of all frames. It changes only while `state` is locked.
+    byte_count: AtomicUsize,
+}
+
+#[derive(Default)]
+struct State {
     /// Indexed by [`get_class_index`].
-    classes: Mutex<[FrameQueue; 2]>,
-    frame_added: Notify,
-    batch_written: Notify,
+    classes: [FrameQueue; 2],
+    /// Set while the writer waits for a frame.
+    writer: Option<Waker>,
 }
 
 #[derive(Default)]
@@ -49,72 +54,62 @@ fn get_class_index(frame: &OutboundFrame) -> usize {
 
 impl SendQueue {
     pub(crate) fn push_frame(&self, frame: OutboundFrame) {
-        let mut classes = self.classes.lock();
-        let queue = &mut classes[get_class_index(&frame)];
-        queue.byte_count += frame.length;
-        queue.frames.push_back(frame);
-        let was_empty = queue.frames.len() == 1;
-        drop(classes);
-        if was_empty {
-            self.frame_added.notify_one();
-        }
+        let writer = self.update_state(|state| {
+            let queue = &mut state.classes[get_class_index(&frame)];
+            queue.byte_count += frame.length;
+            queue.frames.push_back(frame);
+            state.writer.take()
+        });
+        writer.into_iter().for_each(Waker::wake);
     }
 
     /// Removes the frame of `call_id`, and returns whether it was still waiting.
     pub(crate) fn withdraw_frame(&self, call_id: u64) -> bool {
-        self.classes.lock().iter_mut().any(|queue| {
-            let index = queue.frames.iter().position(|frame| frame.call_id == call_id);
-            index.and_then(|index| queue.remove_frame(index)).is_some()
+        self.update_state(|state| {
+            state.classes.iter_mut().any(|queue| {
+                let index = queue.frames.iter().position(|frame| frame.call_id == call_id);
+                index.and_then(|index| queue.remove_frame(index)).is_some()
+            })
         })
     }
 
     pub(crate) fn withdraw_all_frames(&self) -> impl Iterator<Item = OutboundFrame> {
-        std::mem::take(&mut *self.classes.lock()).into_iter().flat_map(|queue| queue.frames)
+        self.update_state(std::mem::take).classes.into_iter().flat_map(|queue| queue.frames)
     }
 
     pub(crate) fn count_bytes(&self) -> usize {
-        self.classes.lock().iter().map(|queue| queue.byte_count).sum()
+        self.byte_count.load(Ordering::Relaxed)
     }
 
     /// Returns the number of queued bytes in the class of `frame`.
     pub(crate) fn count_class_bytes(&self, frame: &OutboundFrame) -> usize {
-        self.classes.lock()[get_class_index(frame)].byte_count
+        self.state.lock().classes[get_class_index(frame)].byte_count
     }
 
-    /// Waits until at most `max_bytes` are queued. Only one task may wait at a time.
-    pub(crate) async fn wait_for_capacity(&self, max_bytes: usize) {
-        while self.count_bytes() > max_bytes {
-            self.batch_written.notified().await;
-        }
+    /// Passes on the frames for one system call. If there is none, the next one wakes `writer`.
+    pub(crate) fn take_batch(&self, writer: &Waker, mut take_frame: impl FnMut(OutboundFrame)) {
+        self.update_state(|state| {
+            let is_waiting = state.writer.as_ref().is_some_and(|waker| waker.will_wake(writer));
+            if self.count_bytes() == 0 && !is_waiting {
+                state.writer = Some(writer.clone());
+            }
+            for queue in &mut state.classes {
+                let remaining_bytes = queue.byte_count.saturating_sub(WRITE_BATCH_BYTES);
+                while queue.byte_count > remaining_bytes {
+                    take_frame(
+                        queue.remove_frame(0).expect("byte_count is the length of the frames"),
+                    );
+                }
+            }
+        });
     }
 
-    /// Writes frames as they arrive, with one system call for all that are waiting.
-    pub(crate) async fn run_writer(&self, stream: &SharedStream) -> io::Result<Infallible> {
-        let mut batch = Vec::new();
-        loop {
-            self.take_batch(&mut batch);
-            if batch.is_empty() {
-                self.frame_added.notified().await;
-                continue;
-            }
-            stream.write_frames(&batch).await?;
-            let has_bulk_frame = batch.last().is_some_and(is_bulk);
-            batch.clear();
-            self.batch_written.notify_one();
-            if has_bulk_frame {
-                // A fast socket never blocks, and this thread may have to produce a small frame.
-                tokio::task::yield_now().await;
-            }
-        }
-    }
-
-    fn take_batch(&self, batch: &mut Vec<OutboundFrame>) {
-        for queue in &mut *self.classes.lock() {
-            let remaining_bytes = queue.byte_count.saturating_sub(WRITE_BATCH_BYTES);
-            while queue.byte_count > remaining_bytes {
-                batch.push(queue.remove_frame(0).expect("byte_count is the length of the frames"));
-            }
-        }
+    fn update_state<T>(&self, update: impl FnOnce(&mut State) -> T) -> T {
+        let mut state = self.state.lock();
+        let result = update(&mut state);
+        let byte_count = state.classes.iter().map(|queue| queue.byte_count).sum();
+        self.byte_count.store(byte_count, Ordering::Relaxed);
+        result
     }
 }
 
@@ -123,7 +118,7 @@ mod tests {
     use bytes::Bytes;
 
     use super::*;
-    use crate::frame::{FrameHeader, MAX_FRAME_BYTES, read_frame};
+    use crate::frame::FrameHeader;
 
     fn build_frame(call_id: u64, payload_bytes: usize) -> OutboundFrame {
         let header = FrameHeader { call_id, ..FrameHeader::default() };
@@ -135,7 +130,7 @@ mod tests {
         let (queue, mut batches) = (SendQueue::default(), Vec::new());
         frames.iter().for_each(|&(call_id, length)| queue.push_frame(build_frame(call_id, length)));
         while queue.count_bytes() > 0 {
-            queue.take_batch(&mut batches);
+            queue.take_batch(Waker::noop(), |frame| batches.push(frame));
         }
         batches
             .iter()
@@ -155,24 +150,5 @@ mod tests {
     fn notifications_keep_their_order() {
         let frames = [(0, 1 << 20), (0, 1 << 19), (0, 0)];
         assert_eq!(order_frames(&frames), frames);
-    }
-
-    #[tokio::test]
-    async fn a_frame_from_the_same_thread_passes_bulk_frames_on_a_socket_that_never_blocks() {
-        let (sender, mut receiver) = tokio::io::duplex(8 << 20);
-        let (queue, stream) = (SendQueue::default(), SharedStream::new(Box::new(sender)));
-        (1..=3).for_each(|call_id| queue.push_frame(build_frame(call_id, 1 << 20)));
-        let check_order = async {
-            queue.push_frame(build_frame(4, 100));
-            for expected in [1, 4, 2, 3] {
-                let frame = read_frame(&mut receiver, MAX_FRAME_BYTES).await.unwrap();
-                assert_eq!(frame.header.call_id, expected);
-            }
-        };
-        tokio::select! {
-            biased;
-            Err(error) = queue.run_writer(&stream) => panic!("{error}"),
-            () = check_order => {}
-        }
     }
 }

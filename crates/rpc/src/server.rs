@@ -4,25 +4,24 @@
 //! two can take the connection slots of peers. A handshake runs on the pool, so that thousands of
 //! them delay no request, and the connection then moves to an event loop.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::convert::Infallible;
+mod connections;
+
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use piecelog_proto::{ClusterId, NodeId, Result, Role, RpcError};
+use piecelog_proto::{ClusterId, NodeId, Result, RpcError};
 use piecelog_runtime::sync::Mutex;
 use piecelog_runtime::{Listener, Stream, Task};
-use tokio::io::AsyncRead;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-use crate::frame::{KEEPALIVE_METHOD, MAX_FRAME_BYTES, OutboundFrame, read_frame};
+use self::connections::{Connections, RequestTime};
+use crate::frame::{InboundFrame, KEEPALIVE_METHOD, OutboundFrame};
 use crate::handshake::{HandshakeError, receive_hello, send_handshake_result};
 use crate::responder::ResponseChannel;
 use crate::send_queue::SendQueue;
-use crate::shared_stream::SharedStream;
-use crate::tls::ServerTransport;
+use crate::tls::TlsAcceptor;
+use crate::transport::Transport;
 use crate::{Authenticator, NodeCertificate, Peer, Router};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(15);
@@ -53,8 +52,8 @@ pub struct ServerOptions {
 impl Default for ServerOptions {
     fn default() -> Self {
         Self {
-            max_client_connection_count: 15_000,
-            max_handshake_count: 3_000,
+            max_client_connection_count: 60_000,
+            max_handshake_count: 12_000,
             max_pending_request_count: 65_536,
             max_queued_bytes: 16 << 20,
         }
@@ -73,24 +72,16 @@ struct Shared {
     options: ServerOptions,
     router: Router,
     authenticator: Arc<dyn Authenticator>,
-    transport: Mutex<ServerTransport>,
-    client_slots: Arc<Semaphore>,
+    tls: Mutex<TlsAcceptor>,
     /// `None` once the server is dropped.
     connections: Mutex<Option<Connections>>,
 }
 
-/// Connections by their number in the order of arrival.
-#[derive(Default)]
-struct Connections {
-    tasks: BTreeMap<u64, Task>,
-    unauthenticated: BTreeSet<u64>,
-}
-
 struct Session {
-    stream: Box<dyn Stream>,
+    transport: Transport,
     peer: Arc<Peer>,
     is_for_consensus: bool,
-    _client_slot: Option<OwnedSemaphorePermit>,
+    request_time: Arc<RequestTime>,
 }
 
 impl Server {
@@ -104,8 +95,7 @@ impl Server {
         let shared = Arc::new(Shared {
             cluster_id: identity.cluster_id,
             node_id: identity.node_id,
-            transport: Mutex::new(ServerTransport::new(identity.certificate.as_ref())?),
-            client_slots: Semaphore::new(options.max_client_connection_count).into(),
+            tls: Mutex::new(TlsAcceptor::new(identity.certificate.as_ref())?),
             connections: Mutex::new(Some(Connections::default())),
             options,
             router,
@@ -118,12 +108,12 @@ impl Server {
 
     /// Replaces the certificate for later connections.
     pub fn set_certificate(&self, certificate: &NodeCertificate) -> Result<()> {
-        *self.shared.transport.lock() = ServerTransport::new(Some(certificate))?;
+        *self.shared.tls.lock() = TlsAcceptor::new(Some(certificate))?;
         Ok(())
     }
 
     pub fn count_connections(&self) -> usize {
-        self.shared.connections.lock().as_ref().map_or(0, |connections| connections.tasks.len())
+        self.shared.connections.lock().as_ref().map_or(0, Connections::len)
     }
 }
 
@@ -134,28 +124,18 @@ impl Drop for Server {
 }
 
 impl Shared {
-    fn update_connections(&self, update: impl FnOnce(&mut Connections)) {
-        if let Some(connections) = self.connections.lock().as_mut() {
-            update(connections);
-        }
+    fn update_connections<T>(&self, update: impl FnOnce(&mut Connections) -> T) -> Option<T> {
+        self.connections.lock().as_mut().map(update)
     }
 
     async fn accept_connections(self: Arc<Self>, mut listener: Box<dyn Listener>) {
         for number in 0.. {
             match listener.accept().await {
-                Ok(stream) => self.update_connections(|connections| {
-                    let task = self
-                        .router
-                        .environment()
-                        .spawn(self.clone().run_connection(number, stream));
-                    connections.tasks.insert(number, task);
-                    connections.unauthenticated.insert(number);
-                    if connections.unauthenticated.len() > self.options.max_handshake_count
-                        && let Some(oldest) = connections.unauthenticated.pop_first()
-                    {
-                        connections.tasks.remove(&oldest);
-                    }
-                }),
+                Ok(stream) => drop(self.update_connections(|connections| {
+                    let run = self.clone().run_connection(number, stream);
+                    let task = self.router.environment().spawn(run);
+                    connections.add_connection(number, task, &self.options);
+                })),
                 Err(error) => {
                     tracing::warn!(%error, "cannot accept a connection");
                     tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
@@ -165,11 +145,9 @@ impl Shared {
     }
 
     async fn run_connection(self: Arc<Self>, number: u64, stream: Box<dyn Stream>) {
-        // Boxing frees the large state of the TLS handshake when it ends.
-        let session =
-            Box::pin(tokio::time::timeout(HANDSHAKE_TIMEOUT, self.open_session(stream))).await;
-        self.update_connections(|connections| _ = connections.unauthenticated.remove(&number));
-        match session {
+        // Boxing frees the large state of the handshake when it ends.
+        let handshake = self.open_session(number, stream);
+        match Box::pin(tokio::time::timeout(HANDSHAKE_TIMEOUT, handshake)).await {
             Ok(Ok(session)) => {
                 let (environment, is_for_consensus) =
                     (self.router.environment(), session.is_for_consensus);
@@ -184,86 +162,75 @@ impl Shared {
             Ok(Err(error)) => tracing::debug!(%error, "rejected a connection"),
             Err(_) => tracing::debug!("a handshake timed out"),
         }
-        self.update_connections(|connections| drop(connections.tasks.remove(&number)));
+        self.update_connections(|connections| connections.close_connection(number));
     }
 
-    async fn open_session(&self, stream: Box<dyn Stream>) -> Result<Session, HandshakeError> {
-        let transport = self.transport.lock().clone();
-        let mut stream = transport.wrap_stream(stream).await?;
-        let result = receive_hello(&mut stream, self.cluster_id, &*self.authenticator)
-            .await
-            .and_then(|hello| Ok((self.acquire_client_slot(&hello.0)?, hello)));
-        send_handshake_result(&mut stream, result.as_ref().map(drop)).await?;
-        let (client_slot, (peer, is_for_consensus)) = result?;
-        Ok(Session { stream, peer, is_for_consensus, _client_slot: client_slot })
+    async fn open_session(
+        &self,
+        number: u64,
+        stream: Box<dyn Stream>,
+    ) -> Result<Session, HandshakeError> {
+        let tls = self.tls.lock().clone();
+        let mut transport = tls.wrap_stream(stream).await?;
+        let hello = receive_hello(&mut transport, self.cluster_id, &*self.authenticator).await;
+        let result = hello.and_then(|hello| Ok((self.admit_connection(number, &hello.0)?, hello)));
+        send_handshake_result(&mut transport, result.as_ref().map(drop)).await?;
+        let (request_time, (peer, is_for_consensus)) = result?;
+        Ok(Session { transport, peer, is_for_consensus, request_time })
     }
 
-    fn acquire_client_slot(&self, peer: &Peer) -> Result<Option<OwnedSemaphorePermit>, RpcError> {
-        if peer.grant.get_role() == Some(Role::Node) {
-            return Ok(None);
-        }
-        self.client_slots.clone().try_acquire_owned().map(Some).map_err(|_| {
-            let limit = self.options.max_client_connection_count;
-            RpcError::Refused(format!(
-                "the node has reached its limit of {limit} client connections"
-            ))
+    fn admit_connection(&self, number: u64, peer: &Peer) -> Result<Arc<RequestTime>, RpcError> {
+        let role = peer.grant.get_role();
+        self.update_connections(|connections| {
+            connections.admit_connection(number, role, &self.options)
         })
+        .unwrap_or_else(|| Err(RpcError::Refused("the node is stopping".into())))
     }
 
-    async fn serve_session(self: Arc<Self>, session: Session) {
-        let stream = SharedStream::new(session.stream);
+    async fn serve_session(self: Arc<Self>, mut session: Session) {
         let queue = Arc::new(SendQueue::default());
         let has_received = AtomicBool::new(true);
         let monitor_liveness = async {
             while has_received.swap(false, Ordering::Relaxed) {
                 tokio::time::sleep(IDLE_TIMEOUT).await;
             }
-            Err(io::ErrorKind::TimedOut.into())
         };
-        let Err(error) = tokio::select! {
+        let handle_frame = |frame: InboundFrame| {
+            has_received.store(true, Ordering::Relaxed);
+            if frame.header.method == KEEPALIVE_METHOD {
+                return queue.push_frame(OutboundFrame::encode_keepalive());
+            }
+            session.request_time.record_request();
+            self.handle_request(frame, &session.peer, &queue);
+        };
+        let max_queued_bytes = self.options.max_queued_bytes;
+        tokio::select! {
             biased;
-            result = queue.run_writer(&stream) => result,
-            result = self.receive_requests(&stream, &session.peer, &queue, &has_received) => result,
-            result = monitor_liveness => result,
-        };
-        if error.kind() == io::ErrorKind::InvalidData {
-            tracing::warn!(%error, "closed a connection that sent a malformed frame");
+            error = session.transport.transfer_frames(&queue, max_queued_bytes, handle_frame) => {
+                if error.kind() == io::ErrorKind::InvalidData {
+                    tracing::warn!(%error, "closed a connection that sent a malformed frame");
+                }
+            }
+            () = monitor_liveness => {}
         }
     }
 
-    async fn receive_requests(
-        &self,
-        mut reader: impl AsyncRead + Unpin,
-        peer: &Arc<Peer>,
-        queue: &Arc<SendQueue>,
-        has_received: &AtomicBool,
-    ) -> io::Result<Infallible> {
-        loop {
-            queue.wait_for_capacity(self.options.max_queued_bytes).await;
-            let frame = read_frame(&mut reader, MAX_FRAME_BYTES).await?;
-            has_received.store(true, Ordering::Relaxed);
-            let header = frame.header;
-            let channel = ResponseChannel {
-                queue: Arc::downgrade(queue),
-                peer: peer.clone(),
-                call_id: header.call_id,
-            };
-            if header.method == KEEPALIVE_METHOD {
-                queue.push_frame(OutboundFrame::encode_keepalive());
-            } else if Arc::weak_count(queue) > self.options.max_pending_request_count {
-                channel.reject_request(RpcError::Overloaded);
-            } else if let Some(recipient) = header.recipient.filter(|&node| node != self.node_id) {
-                // A relay has node credentials, so no request is relayed twice.
-                if peer.endpoint.is_none() && self.router.is_relayed(&frame) {
-                    self.router.relay_request(frame, channel);
-                } else {
-                    let message =
-                        format!("the address belongs to node {}, not {recipient}", self.node_id);
-                    channel.reject_request(RpcError::Refused(message));
-                }
-            } else {
-                self.router.dispatch_request(frame, channel);
+    fn handle_request(&self, frame: InboundFrame, peer: &Arc<Peer>, queue: &Arc<SendQueue>) {
+        let call_id = frame.header.call_id;
+        let channel = ResponseChannel { queue: Arc::downgrade(queue), peer: peer.clone(), call_id };
+        if Arc::weak_count(queue) > self.options.max_pending_request_count {
+            return channel.reject_request(RpcError::Overloaded);
+        }
+        match frame.header.recipient.filter(|&node| node != self.node_id) {
+            None => self.router.dispatch_request(frame, channel),
+            // A relay has node credentials, so no request is relayed twice.
+            Some(_) if peer.endpoint.is_none() && self.router.is_relayed(&frame) => {
+                self.router.relay_request(frame, channel);
             }
+            Some(recipient) => channel.reject_request(RpcError::Refused(format!(
+                "the address belongs to node {}, not {recipient}",
+                self.node_id
+            ))),
         }
     }
 }

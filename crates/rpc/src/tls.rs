@@ -1,33 +1,28 @@
-//! Buffers a connection's stream, and encrypts it with TLS 1.3 unless the cluster has no CA.
+//! Configures TLS 1.3, which every connection uses unless the cluster has no CA.
 
-use std::any::Any;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
 use piecelog_proto::{Error, Result, format_error};
 use piecelog_runtime::Stream;
+use rustls::client::UnbufferedClientConnection;
 use rustls::crypto::{CryptoProvider, ring};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
+use rustls::server::UnbufferedServerConnection;
 use rustls::time_provider::{DefaultTimeProvider, TimeProvider};
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
-use tokio::io::{AsyncBufReadExt, BufReader};
-use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
 use crate::NodeCertificate;
 use crate::credentials::NODE_SERVER_NAME;
 use crate::handshake::{HandshakeError, send_handshake_result};
+use crate::transport::{Cipher, Transport};
 
 /// The record type and major version with which every TLS connection begins.
 const TLS_HANDSHAKE_PREFIX: [u8; 2] = [22, 3];
-const READ_BUFFER_BYTES: usize = 32 << 10;
-/// The most that is encrypted for one system call. The buffer exists only during a write.
-const MAX_WRITE_BYTES: usize = 256 << 10;
 /// 1975-01-01, from which every generated certificate is valid.
 const CERTIFICATE_START_TIME: Duration = Duration::from_secs(157_766_400);
-
-type BufferedStream = BufReader<Box<dyn Stream>>;
 
 /// Treats a clock that was reset to 1970 as being at [`CERTIFICATE_START_TIME`].
 #[derive(Debug)]
@@ -40,9 +35,9 @@ impl<T: TimeProvider> TimeProvider for ClampedTime<T> {
 }
 
 #[derive(Clone)]
-pub(crate) struct ClientTransport(Option<TlsConnector>);
+pub(crate) struct TlsConnector(Option<Arc<ClientConfig>>);
 
-impl ClientTransport {
+impl TlsConnector {
     pub(crate) fn new(ca_certificate: Option<&str>) -> Result<Self> {
         Self::with_clock(ca_certificate, DefaultTimeProvider)
     }
@@ -65,21 +60,27 @@ impl ClientTransport {
             .with_no_client_auth();
         config.time_provider = Arc::new(ClampedTime(clock));
         config.resumption = rustls::client::Resumption::disabled();
-        Ok(Self(Some(Arc::new(config).into())))
+        Ok(Self(Some(Arc::new(config))))
     }
 
-    pub(crate) async fn wrap_stream(&self, stream: Box<dyn Stream>) -> io::Result<Box<dyn Stream>> {
-        let stream = BufReader::with_capacity(READ_BUFFER_BYTES, stream);
-        let Some(connector) = &self.0 else { return Ok(Box::new(stream)) };
-        let name = ServerName::try_from(NODE_SERVER_NAME).expect("the name is a valid DNS name");
-        Ok(configure_tls_stream(connector.connect(name, stream).await?.into()))
+    pub(crate) async fn wrap_stream(&self, stream: Box<dyn Stream>) -> io::Result<Transport> {
+        let mut transport = Transport::new(stream);
+        if let Some(config) = &self.0 {
+            let name =
+                ServerName::try_from(NODE_SERVER_NAME).expect("the name is a valid DNS name");
+            let connection = UnbufferedClientConnection::new(config.clone(), name);
+            transport
+                .start_tls(Cipher::Client(connection.map_err(io::Error::other)?.into()))
+                .await?;
+        }
+        Ok(transport)
     }
 }
 
 #[derive(Clone)]
-pub(crate) struct ServerTransport(Option<TlsAcceptor>);
+pub(crate) struct TlsAcceptor(Option<Arc<ServerConfig>>);
 
-impl ServerTransport {
+impl TlsAcceptor {
     pub(crate) fn new(certificate: Option<&NodeCertificate>) -> Result<Self> {
         let Some(certificate) = certificate else { return Ok(Self(None)) };
         let key = PrivateKeyDer::from_pem_slice(certificate.private_key.as_str().as_bytes())
@@ -91,44 +92,24 @@ impl ServerTransport {
             .with_single_cert(parse_certificates("certificate", &certificate.certificate)?, key)
             .map_err(|error| describe_invalid_key("certificate", error))?;
         config.send_tls13_tickets = 0;
-        Ok(Self(Some(Arc::new(config).into())))
+        Ok(Self(Some(Arc::new(config))))
     }
 
-    pub(crate) async fn wrap_stream(&self, stream: Box<dyn Stream>) -> io::Result<Box<dyn Stream>> {
-        let mut stream = BufReader::with_capacity(READ_BUFFER_BYTES, stream);
-        let Some(acceptor) = &self.0 else { return Ok(Box::new(stream)) };
-        if stream
-            .fill_buf()
-            .await?
-            .first_chunk()
-            .is_some_and(|prefix| *prefix != TLS_HANDSHAKE_PREFIX)
-        {
+    pub(crate) async fn wrap_stream(&self, stream: Box<dyn Stream>) -> io::Result<Transport> {
+        let mut transport = Transport::new(stream);
+        let Some(config) = &self.0 else { return Ok(transport) };
+        let prefix = transport.peek_bytes().await?.first_chunk();
+        if prefix.is_some_and(|prefix| *prefix != TLS_HANDSHAKE_PREFIX) {
             let error =
                 HandshakeError::Incompatible("the node requires TLS; set ca_certificate".into());
-            send_handshake_result(&mut stream, Err(&error)).await?;
+            send_handshake_result(&mut transport, Err(&error)).await?;
             return Err(io::Error::other(error));
         }
-        Ok(configure_tls_stream(acceptor.accept(stream).await?.into()))
+        let connection =
+            UnbufferedServerConnection::new(config.clone()).map_err(io::Error::other)?;
+        transport.start_tls(Cipher::Server(connection.into())).await?;
+        Ok(transport)
     }
-}
-
-fn configure_tls_stream(mut stream: TlsStream<BufferedStream>) -> Box<dyn Stream> {
-    match &mut stream {
-        TlsStream::Client(stream) => stream.get_mut().1.set_buffer_limit(Some(MAX_WRITE_BYTES)),
-        TlsStream::Server(stream) => stream.get_mut().1.set_buffer_limit(Some(MAX_WRITE_BYTES)),
-    }
-    Box::new(stream)
-}
-
-/// Returns the argument of the `wrap_stream` call that returned `stream`, if it is not encrypted.
-pub(crate) fn get_plain_socket(stream: &dyn Any) -> Option<&dyn Stream> {
-    Some(&**stream.downcast_ref::<BufferedStream>()?.get_ref())
-}
-
-/// Like [`get_plain_socket`], but for an encrypted stream too.
-pub(crate) fn get_socket(stream: &dyn Any) -> Option<&dyn Stream> {
-    let encrypted = stream.downcast_ref::<TlsStream<BufferedStream>>();
-    get_plain_socket(encrypted.map_or(stream, |stream| stream.get_ref().0))
 }
 
 #[expect(deprecated, reason = "the provider lacks only post-quantum key exchange")]
@@ -157,6 +138,7 @@ fn describe_invalid_key(key: &str, cause: impl std::fmt::Display) -> Error {
 mod tests {
     use super::*;
     use crate::CertificateAuthority;
+    use crate::frame::OutboundFrame;
 
     #[derive(Debug)]
     struct ResetClock;
@@ -170,11 +152,15 @@ mod tests {
     #[tokio::test]
     async fn a_clock_that_was_reset_to_1970_accepts_a_node_certificate() {
         let authority = CertificateAuthority::generate().unwrap();
-        let server = ServerTransport::new(Some(&authority.issue_node_certificate().unwrap()));
-        let client = ClientTransport::with_clock(Some(&authority.certificate), ResetClock);
+        let server = TlsAcceptor::new(Some(&authority.issue_node_certificate().unwrap()));
+        let client = TlsConnector::with_clock(Some(&authority.certificate), ResetClock);
         let (client, server) = (client.unwrap(), server.unwrap());
-        let (client_stream, server_stream) = tokio::io::duplex(READ_BUFFER_BYTES);
-        let connection = client.wrap_stream(Box::new(client_stream));
+        let (client_stream, server_stream) = tokio::io::duplex(32 << 10);
+        let connection = async {
+            let mut transport = client.wrap_stream(Box::new(client_stream)).await?;
+            transport.send_handshake_frame(OutboundFrame::encode_keepalive()).await?;
+            Ok(transport)
+        };
         tokio::try_join!(connection, server.wrap_stream(Box::new(server_stream))).unwrap();
     }
 }
