@@ -32,6 +32,7 @@ Each entry has a problem, the options with their numbers, and the choice.
 - [Ranges need an immutable URL](decisions/immutable-range-urls.md)
 - [Who may use a lease](decisions/lease-ownership.md)
 - [Starting and finding the processes of a local cluster](decisions/local-cluster.md)
+- [Log groups are added online](decisions/log-growth.md)
 - [The log's reserve on a full disk](decisions/log-reserve.md)
 - [Commit throughput on one file](decisions/many-commits.md)
 - [Memory under endless overwrites](decisions/memory.md)

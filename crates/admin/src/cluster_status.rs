@@ -195,13 +195,13 @@ impl ClusterStatus {
             node.is_up_in_map = map.is_node_up(node.id);
             node.is_drained = node.state.is_draining() && map.count_groups(node.id) == 0;
         }
-        let raft_groups = map.raft_groups.iter();
+        let raft_groups = map.raft_groups.iter().filter(|(id, _)| map.forming_group != Some(**id));
         let raft_groups: Vec<_> =
             raft_groups.map(|(&id, members)| RaftGroupStatus::new(id, members, &nodes)).collect();
         let storage_groups = map.storage_groups.iter();
         let storage_groups: Vec<_> =
             storage_groups.map(|(&id, group)| StorageGroupStatus::new(id, group, &nodes)).collect();
-        let problems = list_problems(&nodes, &raft_groups, &storage_groups);
+        let problems = list_problems(&map.settings, &nodes, &raft_groups, &storage_groups);
         // Clients upload to any group with a quorum, and a replicated one accepts every piece.
         let is_available = raft_groups
             .iter()

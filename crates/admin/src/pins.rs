@@ -28,10 +28,14 @@ pub struct PinStatus {
     pub remaining_seconds: Option<f64>,
 }
 
+/// Returns `group`, which may be newer than the client's map, or else all log groups.
+fn select_groups(client: &Client, group: Option<GroupId>) -> Vec<GroupId> {
+    group.map_or_else(|| client.router().get_map().list_log_groups().collect(), |group| vec![group])
+}
+
 /// Lists the pins of `file`, or of all files.
 pub async fn list_pins(client: &Client, file: Option<FileKey>) -> Result<Vec<PinStatus>> {
-    let map = client.router().get_map();
-    let groups = map.list_log_groups().filter(|&group| file.is_none_or(|key| key.group == group));
+    let groups = select_groups(client, file.map(|key| key.group)).into_iter();
     let calls = groups.map(|group| list_group_pins(client, group, file.map(|key| key.id)));
     let mut summaries = try_join_all(calls).await?.concat();
     summaries.sort_by_key(|summary| summary.key);
@@ -77,9 +81,8 @@ pub async fn release_pins(
     id: FileId,
     version: Option<Version>,
 ) -> Result<u64> {
-    let (map, deadline) = (client.router().get_map(), Instant::now() + client.options().timeout);
-    let groups = map.list_log_groups().filter(|&other| group.is_none_or(|group| group == other));
-    let calls = groups.map(async |group| {
+    let deadline = Instant::now() + client.options().timeout;
+    let calls = select_groups(client, group).into_iter().map(async |group| {
         let selection = SelectPins { file: FileKey { group, id }, version };
         select_and_release_pins(client, selection, deadline).await
     });

@@ -1,7 +1,7 @@
 //! Describes what is wrong with a cluster, and what an operator can do about it.
 
 use piecelog_proto::GroupId;
-use piecelog_proto::cluster::{NodeState, REPLICA_COUNT};
+use piecelog_proto::cluster::{ClusterSettings, FULL_INDEX_SHARE, NodeState, REPLICA_COUNT};
 use piecelog_proto::consensus::ReplicaStatus;
 use piecelog_proto::disks::LogDiskFault;
 
@@ -11,6 +11,7 @@ use crate::{NodeStatus, RaftGroupStatus, StorageGroupStatus};
 const LOW_SPACE_PERCENT: u64 = 10;
 
 pub(crate) fn list_problems(
+    settings: &ClusterSettings,
     nodes: &[NodeStatus],
     raft_groups: &[RaftGroupStatus],
     storage_groups: &[StorageGroupStatus],
@@ -24,9 +25,24 @@ pub(crate) fn list_problems(
         problems.extend(describe_lagging_replicas(node, nodes, raft_groups));
     }
     add_raft_problems(&mut problems, raft_groups);
+    problems.extend(describe_full_indexes(settings, raft_groups));
     add_storage_problems(&mut problems, storage_groups);
     problems.extend(describe_pending_conversion(nodes, storage_groups));
     problems
+}
+
+fn describe_full_indexes(settings: &ClusterSettings, groups: &[RaftGroupStatus]) -> Option<String> {
+    let min_bytes = FULL_INDEX_SHARE * settings.max_index_bytes as f64;
+    let logs = groups.iter().flat_map(|group| &group.log);
+    let full = logs.filter(|log| log.charged_index_bytes as f64 >= min_bytes);
+    let ids = full.map(|log| log.group.to_string()).collect::<Vec<_>>().join(", ");
+    (!ids.is_empty()).then(|| {
+        format!(
+            "Log groups have used {}% of max_index_size, at which writes to their files fail: {ids}. \
+             Raise that setting, or remove files. Add log nodes to get more groups for new files.",
+            FULL_INDEX_SHARE * 100.0
+        )
+    })
 }
 
 fn describe_pending_conversion(

@@ -3,6 +3,7 @@
 //! Planners turn the cluster map into commands, which the root group logs and then applies here.
 
 pub mod example_maps;
+pub mod log_loads;
 pub mod membership;
 pub mod storage_commands;
 pub mod storage_placement;

@@ -3,6 +3,7 @@
 //! The hosts of a Raft group in the map always include all of its voters. A change first adds the
 //! new voters to the hosts, and drops the old ones only when the group has committed the change.
 
+mod log_groups;
 mod recovery;
 #[cfg(test)]
 mod tests;
@@ -12,7 +13,7 @@ use std::collections::btree_map::Entry;
 use std::sync::Arc;
 
 use piecelog_proto::cluster::{
-    ClusterMap, ClusterSettings, DrainCause, NodeHealth, NodeInfo, NodeState,
+    ClusterMap, ClusterSettings, DrainCause, LogPressure, NodeHealth, NodeInfo, NodeState,
 };
 use piecelog_proto::control::{FinishVoterChange, GroupAssignment, VoterChange};
 use piecelog_proto::membership::{ChangeNode, NodeChange, UpgradeFormat};
@@ -50,6 +51,22 @@ pub enum MembershipCommand {
     UpgradeFormat(UpgradeFormat),
     /// Drops those of the nodes that [`Membership::list_droppable_nodes`] returns.
     DropNodes(Vec<NodeId>),
+    /// Adds a forming group with the next ID, unless the map has one.
+    BeginLogGroup {
+        voters: Vec<NodeId>,
+    },
+    /// Opens `group` to new files if it is forming. All of its hosts must have their replica.
+    FinishLogGroup {
+        group: GroupId,
+    },
+    /// Removes `group` if it is forming.
+    AbandonLogGroup {
+        group: GroupId,
+    },
+    SetLogPressure {
+        group: GroupId,
+        pressure: LogPressure,
+    },
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -58,6 +75,9 @@ pub struct Membership {
     pub voter_changes: BTreeMap<GroupId, VoterChange>,
     /// The final states of the identities that have left the map, and must never join again.
     departed_nodes: BTreeMap<NodeId, NodeState>,
+    /// No new log group gets an ID up to this one, because replicas of an abandoned group may exist.
+    #[serde(default)]
+    last_abandoned_group: GroupId,
 }
 
 impl Membership {
@@ -92,7 +112,9 @@ impl Membership {
         let change = self.voter_changes.get(&group).cloned();
         let change =
             change.unwrap_or_else(|| VoterChange { map_version: 0, voters: hosts.clone() });
-        GroupAssignment { hosts, change }
+        let is_forming = self.map.forming_group == Some(group);
+        let is_abandoned = hosts.is_empty() && group <= self.last_abandoned_group;
+        GroupAssignment { hosts, change, is_forming, is_abandoned }
     }
 
     pub fn list_droppable_nodes(&self) -> Vec<NodeId> {
@@ -140,6 +162,15 @@ impl Membership {
                 get_hosts(map, group).sort_by_key(|&host| host != node);
             }),
             MembershipCommand::UpgradeFormat(request) => self.upgrade_format(&request)?,
+            MembershipCommand::BeginLogGroup { voters } => self.begin_log_group(voters),
+            MembershipCommand::FinishLogGroup { group } => {
+                self.update_map(|map| map.forming_group.take_if(|forming| *forming == group));
+            }
+            MembershipCommand::AbandonLogGroup { group } => self.abandon_log_group(group),
+            MembershipCommand::SetLogPressure { group, pressure } => self.update_map(|map| {
+                map.log_pressures.insert(group, pressure);
+                map.log_pressures.retain(|_, pressure| *pressure != LogPressure::Normal);
+            }),
         }
         Ok(())
     }
@@ -301,5 +332,7 @@ fn set_liveness(info: &mut NodeInfo, is_up: bool) {
 }
 
 fn get_hosts(map: &mut ClusterMap, group: GroupId) -> &mut Vec<NodeId> {
-    map.raft_groups.get_mut(&group).expect("Raft groups are never removed")
+    map.raft_groups
+        .get_mut(&group)
+        .expect("only a forming group is removed, and no plan changes one")
 }

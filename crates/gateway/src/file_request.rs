@@ -145,7 +145,12 @@ impl FileRequest {
         let Some(key) = self.key else {
             return client.run_on_confirmed_path(&self.path, reads_tags, operation).await;
         };
-        if !client.router().get_map().list_log_groups().any(|group| group == key.group) {
+        let is_known = || client.router().get_map().list_log_groups().any(|id| id == key.group);
+        if !is_known() {
+            // This fetches the root leader's map, because the group may be new.
+            piecelog_admin::fetch_settings(client).await?;
+        }
+        if !is_known() {
             return Err(format_error!(NotFound, "log group {} does not exist", key.group));
         }
         operation(key).await

@@ -73,15 +73,16 @@ impl Namespace {
         FileKey { group, id: FileId(u64::from(group.0) << FILE_COUNTER_BITS | *count) }
     }
 
-    /// Rotates through the groups that have a majority, because the files that are created
-    /// together tend to be busy together.
+    /// Rotates through the groups that have a majority and the least pressure, because the files that
+    /// are created together tend to be busy together.
     pub(crate) fn choose_group(&mut self, map: &ClusterMap) -> GroupId {
         // The further hosts of a pending change do not vote yet. Formats 1 and 2 count them.
         let host_count = if map.has_format_version(3) { REPLICA_COUNT } else { usize::MAX };
         let next_group = map.list_log_groups().min_by_key(|&group| {
             let hosts = map.raft_groups[&group].iter().take(host_count);
             let up_hosts = hosts.filter(|&&host| map.is_node_up(host));
-            (up_hosts.count() < QUORUM_COUNT, group <= self.last_chosen_group)
+            let is_unavailable = up_hosts.count() < QUORUM_COUNT;
+            (is_unavailable, map.get_log_pressure(group), group <= self.last_chosen_group)
         });
         self.last_chosen_group = next_group.expect("a cluster has a log group");
         self.last_chosen_group

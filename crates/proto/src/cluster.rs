@@ -1,6 +1,7 @@
 //! The versioned cluster map: nodes, groups and cluster-wide settings.
 
 mod epoch;
+mod log_groups;
 mod node_state;
 mod splits;
 mod storage_group;
@@ -14,6 +15,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 pub use self::epoch::{ClusterEpoch, CounterSkip};
+pub use self::log_groups::{FULL_INDEX_SHARE, LogPressure, MAX_LOG_GROUP_COUNT};
 pub use self::node_state::{DrainCause, NodeHealth, NodeState};
 pub use self::storage_group::{RedundancyScheme, SpacePressure, StorageGroup, StorageMembership};
 pub use self::update::{MapJournal, MapUpdate};
@@ -131,6 +133,13 @@ pub struct ClusterMap {
     /// The nodes that host a replica of each Raft group, including [`GroupId::ROOT`]. The first
     /// is the preferred leader.
     pub raft_groups: BTreeMap<GroupId, Vec<NodeId>>,
+    /// A log group in `raft_groups` whose hosts are founding it. It has no files, and the root group
+    /// removes it if that fails.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub forming_group: Option<GroupId>,
+    /// Omits [`LogPressure::Normal`].
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub log_pressures: BTreeMap<GroupId, LogPressure>,
     pub storage_groups: BTreeMap<StorageGroupId, StorageGroup>,
     /// The two groups that have replaced each split group. Commit records may still name it.
     pub split_groups: BTreeMap<StorageGroupId, [StorageGroupId; 2]>,
@@ -149,6 +158,8 @@ impl Default for ClusterMap {
             settings: ClusterSettings::default(),
             nodes: BTreeMap::new(),
             raft_groups: BTreeMap::new(),
+            forming_group: None,
+            log_pressures: BTreeMap::new(),
             storage_groups: BTreeMap::new(),
             split_groups: BTreeMap::new(),
             revoked_tokens: BTreeSet::new(),
@@ -204,9 +215,5 @@ impl ClusterMap {
     /// vote yet.
     pub fn is_group_lost(&self, group: GroupId) -> bool {
         self.raft_groups[&group].iter().take(REPLICA_COUNT).all(|&host| self.is_node_lost(host))
-    }
-
-    pub fn list_log_groups(&self) -> impl Iterator<Item = GroupId> + '_ {
-        self.raft_groups.keys().copied().filter(|&group| group != GroupId::ROOT)
     }
 }

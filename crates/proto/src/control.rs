@@ -19,6 +19,17 @@ define_methods! {
     156, Node: AnnounceMember => ();
     164, Node: ExchangeAddresses => Vec<Endpoint>;
     165, Node: ReportUsage => ();
+    166, Node: ReportLogLoad => ();
+}
+
+/// The leader of each log group sends it to the root leader every few seconds.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ReportLogLoad {
+    pub group: GroupId,
+    /// The number of versions ever created.
+    pub commit_count: u64,
+    /// The charged size of the index, divided by its limit.
+    pub index_share: f64,
 }
 
 /// Each storage node sends it to the root leader about once a second.
@@ -101,6 +112,10 @@ pub struct GroupAssignment {
     pub hosts: Vec<NodeId>,
     /// If no change is pending, it has version 0 and its voters are the hosts.
     pub change: VoterChange,
+    /// Whether the group is the `forming_group` of the map.
+    pub is_forming: bool,
+    /// Whether the group has left the map for good, or will never be in it.
+    pub is_abandoned: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -33,6 +33,7 @@ impl RootService {
             let tree = service.query_latest(|state| state.namespace.tree.clone()).await?;
             Ok(service.context.environment.run_blocking(move || tree.list_files(&request)).await?)
         });
+        router.add_async_handler(self, Self::receive_log_load);
         router.add_async_handler(self, Self::get_group_assignment);
         router.add_async_handler(self, Self::change_storage_groups);
         router.add_async_handler(

@@ -1,8 +1,10 @@
 //! Removes each backup of a replaced file once its last tag has ended, on the root leader.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use piecelog_namespace::{NamespaceCommand, get_key_range};
 use piecelog_proto::publication::{FindUntaggedFiles, MAX_PAGE_ITEMS};
 use piecelog_proto::{GroupId, RpcError};
@@ -15,8 +17,6 @@ const SCAN_INTERVAL: Duration = Duration::from_secs(1);
 impl RootService {
     /// Each log group has its own loop, so that an unavailable group delays no other.
     pub(super) async fn remove_untagged_backups(&self) {
-        let Ok(replica) = self.get_replica() else { return };
-        let groups = Vec::from_iter(replica.read_state().membership.map.list_log_groups());
         let scan_periodically = |group| async move {
             loop {
                 tokio::time::sleep(SCAN_INTERVAL).await;
@@ -25,7 +25,18 @@ impl RootService {
                 }
             }
         };
-        join_all(groups.into_iter().map(scan_periodically)).await;
+        let mut maps = self.context.cluster_router.subscribe_map();
+        let (mut groups, mut scans) = (BTreeSet::new(), FuturesUnordered::new());
+        loop {
+            let map = maps.borrow_and_update().clone();
+            let new_groups = map.list_log_groups().filter(|&group| groups.insert(group));
+            scans.extend(new_groups.map(scan_periodically));
+            tokio::select! {
+                biased;
+                Some(()) = scans.next() => {}
+                _ = maps.changed() => {}
+            }
+        }
     }
 
     async fn scan_backups(&self, group: GroupId) -> Result<(), RpcError> {

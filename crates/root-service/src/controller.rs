@@ -5,9 +5,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use piecelog_controller::membership::MembershipCommand;
+use piecelog_controller::membership::{Membership, MembershipCommand};
 use piecelog_controller::storage_placement::{SlotSizes, plan_storage_commands};
-use piecelog_controller::voter_placement::plan_raft_commands;
+use piecelog_controller::voter_placement::{plan_new_group, plan_raft_commands};
 use piecelog_namespace::NamespaceCommand;
 use piecelog_proto::cluster::{ClusterMap, Endpoint};
 use piecelog_proto::control::AnnounceMember;
@@ -58,6 +58,7 @@ impl<'a> Controller<'a> {
         service.node_timers.clear();
         service.holder_timers.clear();
         service.usage.lock().clear();
+        *service.log_loads.lock() = Default::default();
         let (planned_inputs, next_plan_time) = (Default::default(), Instant::now());
         Self {
             service,
@@ -166,7 +167,7 @@ impl<'a> Controller<'a> {
             return Ok(());
         }
         let membership = self.replica.read_state().membership.clone();
-        for command in plan_raft_commands(&membership, &inputs.1.log) {
+        for command in self.plan_log_commands(&membership, &inputs.1.log) {
             tracing::info!(?command, "changing the membership");
             self.execute_command(RootCommand::Membership(command)).await?;
         }
@@ -184,6 +185,20 @@ impl<'a> Controller<'a> {
             + PLAN_INTERVAL
             + PLAN_INTERVAL_PER_NODE * membership.map.nodes.len() as u32;
         Ok(())
+    }
+
+    /// A new group comes first, because it gives a new node its share without a snapshot transfer.
+    fn plan_log_commands(
+        &self,
+        membership: &Membership,
+        expired_nodes: &BTreeSet<NodeId>,
+    ) -> Vec<MembershipCommand> {
+        let (loads, map) = (self.service.log_loads.lock(), &membership.map);
+        let max_group_count = self.service.options.max_log_group_count;
+        match plan_new_group(membership, loads.lacks_space(map), max_group_count) {
+            Some(command) => vec![command],
+            None => plan_raft_commands(membership, expired_nodes, &loads.list_busy_groups(map)),
+        }
     }
 
     async fn expire_holders(&self, timeout: Duration) -> Result<(), RpcError> {

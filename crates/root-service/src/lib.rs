@@ -10,6 +10,7 @@ mod format_versions;
 mod idle_timers;
 mod intents;
 mod lease_checks;
+mod log_groups;
 mod losses;
 mod lost_deletions;
 mod machine;
@@ -27,8 +28,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
+use piecelog_controller::log_loads::LogLoads;
 use piecelog_controller::storage_placement::ClusterUsage;
-use piecelog_proto::cluster::{ClusterMap, CounterSkip, NodeHealth};
+use piecelog_proto::cluster::{ClusterMap, CounterSkip, MAX_LOG_GROUP_COUNT, NodeHealth};
 use piecelog_proto::{MIN_FORMAT_VERSION, NodeId, RpcError};
 use piecelog_raft::{RaftHost, Replica};
 use piecelog_rpc::{Router, Secret};
@@ -54,6 +56,8 @@ pub struct RootOptions {
     pub max_page_length: usize,
     /// The number of namespace results that are kept for retries. It must be equal on all nodes.
     pub max_result_count: usize,
+    /// The cluster adds no log group beyond this number.
+    pub max_log_group_count: u16,
 }
 
 impl Default for RootOptions {
@@ -65,6 +69,7 @@ impl Default for RootOptions {
             hold_timeout: Duration::from_hours(24),
             max_page_length: 2048,
             max_result_count: 100_000,
+            max_log_group_count: MAX_LOG_GROUP_COUNT,
         }
     }
 }
@@ -85,6 +90,7 @@ pub struct RootService {
     recorded_renames: rename_order::RecordedRenames,
     version_hints: version_hints::VersionHints,
     usage: Mutex<ClusterUsage>,
+    log_loads: Mutex<LogLoads>,
     /// What each node has reported in this term. The controller copies it into the map.
     reported_health: Mutex<BTreeMap<NodeId, NodeHealth>>,
     /// The nodes that support a later format version than the cluster has.
@@ -112,6 +118,7 @@ impl RootService {
             recorded_renames: Default::default(),
             version_hints: Default::default(),
             usage: Mutex::default(),
+            log_loads: Mutex::default(),
             reported_health: Mutex::default(),
             reported_format_versions: Mutex::default(),
             log_disk_timers: IdleTimers::default(),
@@ -146,6 +153,7 @@ impl RootService {
                 Controller::new(service, replica, term).run(),
                 announce_leader(&service.context),
                 removals::drop_departed_nodes(&service.context, replica, term),
+                service.form_log_groups(),
                 losses::verify_losses(&service.context, replica),
                 async {
                     // It fails only if the leadership ends.

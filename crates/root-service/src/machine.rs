@@ -129,6 +129,7 @@ impl RootMachine {
     fn begin_epoch(&mut self, map: Arc<ClusterMap>, id: u64, skip: CounterSkip) {
         let own_count = self.membership.map.epoch.recovery_count;
         self.membership.adopt_map(map);
+        self.membership.skip_log_groups();
         self.publish_format_version();
         (self.tokens, self.token_key_digest) = (TokenRegistry::new(skip.unix_ms), None);
         self.retired_tokens.clear();

@@ -11,7 +11,8 @@ use std::time::Duration;
 use bytesize::ByteSize;
 use piecelog_controller::validation::{validate_name, validate_settings};
 use piecelog_proto::cluster::{
-    ClusterSettings, NodeInfo, NodeRoles, NodeState, REPLICA_COUNT, Redundancy, RetentionPolicy,
+    ClusterSettings, MAX_LOG_GROUP_COUNT, NodeInfo, NodeRoles, NodeState, REPLICA_COUNT,
+    Redundancy, RetentionPolicy,
 };
 use piecelog_proto::duration::deserialize_duration;
 use piecelog_proto::size::deserialize_size;
@@ -21,7 +22,6 @@ use piecelog_rpc::{
 };
 use serde::{Deserialize, Serialize, Serializer};
 
-const MAX_LOG_GROUP_COUNT: u16 = 1024;
 const MIN_DISK_CAPACITY: ByteSize = ByteSize::mib(128);
 const MIN_RATE: ByteSize = ByteSize::kib(64);
 

@@ -17,7 +17,7 @@ use futures::stream::FuturesUnordered;
 use piecelog_controller::storage_commands::apply_storage_commands;
 use piecelog_controller::storage_placement::{ClusterUsage, plan_storage_commands};
 use piecelog_controller::validation::validate_role_counts;
-use piecelog_controller::voter_placement::place_initial_groups;
+use piecelog_controller::voter_placement::{compute_min_group_count, place_initial_groups};
 use piecelog_legacy::ValueKind;
 use piecelog_proto::cluster::{ClusterMap, Endpoint, NodeInfo};
 use piecelog_proto::codec::DecodeError;
@@ -34,7 +34,7 @@ use tokio::time::Instant;
 use crate::config::are_distinct;
 use crate::data_directories::{DataDirectories, Identity};
 use crate::provisioning::generate_id;
-use crate::{NodeConfig, NodeError};
+use crate::{NodeConfig, NodeError, NodeOptions};
 
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(50);
 const MAX_POLL_INTERVAL: Duration = Duration::from_secs(1);
@@ -71,6 +71,7 @@ pub(crate) struct Formation {
     state: Mutex<State>,
     /// Whether the operator has asked this process to form the cluster.
     is_new_cluster: bool,
+    max_log_group_count: u16,
     /// The address of a member of an earlier formation that lists this node's address.
     earlier_member: SetOnce<Arc<str>>,
 }
@@ -93,7 +94,7 @@ impl Formation {
         config: NodeConfig,
         directories: Arc<DataDirectories>,
         identity: Identity,
-        is_new_cluster: bool,
+        options: &NodeOptions,
     ) -> Arc<Self> {
         let state = Mutex::new(State { identity, denial_count: 0 });
         Arc::new(Self {
@@ -101,7 +102,8 @@ impl Formation {
             config,
             directories,
             state,
-            is_new_cluster,
+            is_new_cluster: options.is_new_cluster,
+            max_log_group_count: options.root.max_log_group_count,
             earlier_member: SetOnce::new(),
         })
     }
@@ -267,7 +269,8 @@ impl Formation {
         map.formation_id = generate_id(&self.context.environment);
         map.epoch.id = map.formation_id;
         map.settings = settings.to_cluster_settings();
-        map.raft_groups = place_initial_groups(&map, settings.log_group_count);
+        let min_group_count = compute_min_group_count(&map).min(self.max_log_group_count);
+        map.raft_groups = place_initial_groups(&map, settings.log_group_count.max(min_group_count));
         let commands = plan_storage_commands(&map, &BTreeSet::new(), &ClusterUsage::new());
         apply_storage_commands(&mut map, &commands);
         map.record_changes(&ClusterMap::default());

@@ -6,6 +6,7 @@
 
 mod disk_faults;
 mod leader;
+mod load_reports;
 mod recovery;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -189,10 +190,19 @@ impl ReplicaManager {
             let map = maps.borrow_and_update().clone();
             let assigned_groups = self.list_assigned_groups(&map);
             let stored_groups = BTreeSet::from_iter(self.host.list_groups());
+            let new_group = (map.forming_group)
+                .filter(|group| assigned_groups.contains(group) && !stored_groups.contains(group));
             let groups = assigned_groups.union(&stored_groups);
+            let groups = groups.filter(|&&group| Some(group) != new_group);
             let groups = groups.map(|&group| (group, GroupOrigin::Learner)).collect();
             self.open_replicas(&mut replicas, groups, founding).await?;
             self.reconciled_version.send_replace(map.version);
+            if let Some(group) = new_group
+                && let Some(voters) = self.fetch_founders(group).await
+            {
+                let groups = vec![(group, GroupOrigin::Founder { voters })];
+                self.open_replicas(&mut replicas, groups, founding).await?;
+            }
             let checks = stored_groups.difference(&assigned_groups).map(|&group| async move {
                 self.is_replica_obsolete(group).await.then_some(group)
             });
@@ -201,6 +211,14 @@ impl ReplicaManager {
             }
             let _ = timeout(REMOVAL_RETRY_INTERVAL, maps.changed()).await;
         }
+    }
+
+    /// Returns `None` unless the root group confirms that `group` is still forming, and this node has
+    /// space for it. A group that may have files must never be founded again (I9).
+    async fn fetch_founders(&self, group: GroupId) -> Option<Vec<NodeId>> {
+        let request = GetGroupAssignment { group };
+        let assignment = self.context.call_group(GroupId::ROOT, &request).await.ok()?;
+        (assignment.is_forming && !self.host.is_disk_full().await).then_some(assignment.hosts)
     }
 
     fn list_assigned_groups(&self, map: &ClusterMap) -> BTreeSet<GroupId> {
@@ -248,11 +266,13 @@ impl ReplicaManager {
         self.log_service.attach_replica(group, replica.clone());
         let (environment, duties) =
             (self.context.environment.clone(), self.run_leader_duties(replica.clone()));
+        let reports = load_reports::report_load(self.context.clone(), replica.clone());
         // The duties add the second voter, with which writes resume.
-        Ok(vec![self.context.environment.spawn(async move {
+        let duties = async move {
             recovery::repeat_recovery(&environment, &replica).await;
             duties.await;
-        })])
+        };
+        Ok(vec![self.context.environment.spawn(duties), self.context.environment.spawn(reports)])
     }
 
     fn run_leader_duties<S: StateMachine>(
@@ -268,10 +288,11 @@ impl ReplicaManager {
     }
 
     /// Returns whether the root group confirms that this node is no host of `group`, and a host has
-    /// a later state of the group in which this node is no member.
+    /// a later state of the group in which this node is no member. An abandoned group has no hosts.
     async fn is_replica_obsolete(&self, group: GroupId) -> bool {
         let (context, node) = (&self.context, self.context.node_id);
         let hosts = match context.call_group(GroupId::ROOT, &GetGroupAssignment { group }).await {
+            Ok(assignment) if assignment.is_abandoned => return true,
             Ok(assignment) if !assignment.hosts.contains(&node) => assignment.hosts,
             _ => return false,
         };

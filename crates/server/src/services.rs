@@ -84,13 +84,8 @@ impl Services {
         {
             addresses.mark_as_copy().await;
         }
-        let formation = Formation::new(
-            context.clone(),
-            config.clone(),
-            directories.clone(),
-            identity,
-            options.is_new_cluster,
-        );
+        let formation =
+            Formation::new(context.clone(), config.clone(), directories.clone(), identity, options);
         let identity_scrubber = IdentityScrubber::new(directories.clone(), formation.clone());
         let storage = storage.transpose()?;
         let compactor = storage.as_ref().filter(|_| options.compactor.max_bytes_per_second > 0);

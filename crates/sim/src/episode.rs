@@ -7,6 +7,7 @@ mod absent_disks;
 mod coded;
 mod disks;
 mod former_members;
+mod log_growth;
 pub(crate) mod recovery;
 mod replica_histories;
 mod small_stores;
@@ -94,6 +95,9 @@ pub enum Episode {
     GrowthUnderLoad,
     /// Like `growth-under-load`, but the clients run only while the nodes are added.
     GrowthOfSmallStores,
+    /// Under transient faults, log groups are added. A founder stops, or its disk is wiped or restored
+    /// from the time of the formation. Files in the new groups must survive.
+    LogGrowth,
 }
 
 impl Episode {
@@ -130,6 +134,7 @@ impl Episode {
             Self::OverwritesUnderLoad => script.fill_disks_under_load().await?,
             Self::GrowthUnderLoad => script.add_nodes_under_load().await?,
             Self::GrowthOfSmallStores => script.add_nodes_to_small_stores().await?,
+            Self::LogGrowth => script.add_log_groups().await?,
         }
         tracing::info!(episode = ?self, "episode ends");
         Ok(())

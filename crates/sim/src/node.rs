@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use futures::FutureExt;
 use parking_lot::Mutex;
+use piecelog_proto::cluster::ClusterMap;
 use piecelog_proto::usage::NodeUsage;
 use piecelog_runtime::Task;
 use piecelog_server::{Node, NodeConfig, NodeError, NodeOptions};
@@ -77,6 +78,10 @@ impl SimulatedNode {
         self.node.lock().take();
     }
 
+    pub(crate) fn get_map(&self) -> Option<Arc<ClusterMap>> {
+        Some(self.node.lock().as_ref()?.context().cluster_router.get_map())
+    }
+
     pub(crate) fn measure_usage(&self) -> Option<NodeUsage> {
         self.node.lock().as_ref()?.measure_usage()
     }
@@ -93,6 +98,12 @@ impl SimulatedNode {
         self.kill_process();
         self.options.borrow_mut().storage.store.capacity_bytes =
             capacity_bytes.map(|total_bytes| total_bytes / self.count_disks());
+        self.start_process();
+    }
+
+    pub(crate) fn restart_with_max_log_groups(&self, group_count: u16) {
+        self.kill_process();
+        self.options.borrow_mut().root.max_log_group_count = group_count;
         self.start_process();
     }
 

@@ -64,6 +64,8 @@ pub(crate) fn generate_node_options(random: &Random) -> NodeOptions {
     scheduler.stabilization_time = choose_seconds(random, &[1, 10]);
     options.compactor.block_bytes = history.block_bytes.into();
 
+    // Only the episode for log growth raises this, because each group slows the simulation.
+    options.root.max_log_group_count = 2;
     options.root.max_page_length = random.choose_value(&[2, 2048]);
     options.root.max_result_count = random.choose_value(&[8, 1000]);
 

@@ -70,6 +70,7 @@ define_tests! {
     the_pieces_of_a_failed_disk_regain_their_redundancy: Some(Episode::FailedDataDirectory), 4;
     two_recoveries_reuse_no_version_and_keep_what_the_survivor_knew: Some(Episode::Recovery), 20;
     nodes_that_start_without_a_disk_lose_no_piece: Some(Episode::AbsentDisks), 4;
+    log_groups_are_added_under_faults: Some(Episode::LogGrowth), 8;
     a_former_member_revives_no_group: Some(Episode::FormerMemberReturns), 4;
     a_voter_without_snapshots_rejoins_beside_a_restored_one: Some(Episode::LostSnapshots), 8;
     a_forked_voter_is_reported_and_repaired: Some(Episode::ForkedGroups), 8;

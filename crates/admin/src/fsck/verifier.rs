@@ -251,7 +251,7 @@ impl Verifier {
             min_cursors: Vec::new(),
         };
         let map = self.router.get_map();
-        let replicas = map.raft_groups[&request.group].iter();
+        let replicas = map.raft_groups.get(&request.group).into_iter().flatten();
         let answers =
             join_all(replicas.map(|&replica| self.call_reachable_node(replica, &request))).await;
         (answers.into_iter().flatten().flat_map(|states| pieces.iter().zip(states)))

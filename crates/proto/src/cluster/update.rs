@@ -111,6 +111,8 @@ impl ClusterMap {
             settings,
             nodes,
             raft_groups,
+            forming_group,
+            log_pressures,
             storage_groups,
             split_groups,
             revoked_tokens,
@@ -132,6 +134,8 @@ impl ClusterMap {
         self.format_version = *format_version;
         self.settings = *settings;
         self.raft_groups.clone_from(raft_groups);
+        self.forming_group = *forming_group;
+        self.log_pressures.clone_from(log_pressures);
         self.revoked_tokens.clone_from(revoked_tokens);
     }
 }

@@ -55,7 +55,9 @@ impl<S: StateMachine> LeaderDuties<S> {
         let group = self.replica.get_group();
         let mut maps = self.context.cluster_router.subscribe_map();
         let needs_change = |map: &Arc<ClusterMap>| {
-            let (hosts, voters) = (&map.raft_groups[&group], self.replica.get_status().voters);
+            // The map of a restarted node can be older than the group.
+            let Some(hosts) = map.raft_groups.get(&group) else { return false };
+            let voters = self.replica.get_status().voters;
             hosts.len() > REPLICA_COUNT || hosts.iter().any(|host| !voters.contains(host))
         };
         while maps.wait_for(needs_change).await.is_ok() {
@@ -67,7 +69,7 @@ impl<S: StateMachine> LeaderDuties<S> {
     }
 
     async fn execute_pending_change(&self, term: u64) -> Result<(), RpcError> {
-        let GroupAssignment { hosts, change } = self.fetch_assignment().await?;
+        let GroupAssignment { hosts, change, .. } = self.fetch_assignment().await?;
         self.check_descent(&hosts).await?;
         let wait_until_superseded = async {
             loop {
@@ -143,7 +145,7 @@ impl<S: StateMachine> LeaderDuties<S> {
         let group = self.replica.get_group();
         let mut maps = self.context.cluster_router.subscribe_map();
         let find_target = |map: &ClusterMap| {
-            let preferred = map.raft_groups[&group][0];
+            let preferred = map.raft_groups.get(&group)?[0];
             let is_usable =
                 map.is_node_up(preferred) && map.nodes[&preferred].state == NodeState::Active;
             (is_usable && preferred != self.context.node_id).then_some(preferred)

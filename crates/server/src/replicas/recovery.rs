@@ -41,7 +41,10 @@ impl ReplicaManager {
             (RecoveredGroups::default(), self.list_assigned_groups(&map));
         for replica in self.host.list_replica_statuses() {
             let group = replica.group;
-            if !assigned_groups.contains(&group) || request.is_root != (group == GroupId::ROOT) {
+            if !assigned_groups.contains(&group)
+                || map.forming_group == Some(group)
+                || request.is_root != (group == GroupId::ROOT)
+            {
                 continue;
             }
             // With one voter, an earlier attempt of the request has recovered the group.

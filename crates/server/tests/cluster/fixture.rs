@@ -35,6 +35,8 @@ pub struct TestCluster {
     pub machine_id: Option<String>,
     /// Applies to the nodes that start later. Zero lets holds end with the lease timeout.
     pub hold_timeout: Duration,
+    /// Applies to the nodes that start later. By default, the cluster adds no log group.
+    pub max_log_group_count: u16,
     nodes: Vec<Option<Node>>,
 }
 
@@ -43,6 +45,7 @@ pub fn run_unstarted(seed: u64, spec: ClusterSpec, scenario: impl AsyncFnOnce(&m
     let _ = tracing_subscriber::fmt().with_env_filter(EnvFilter::from_default_env()).try_init();
     Simulation::run(seed, async |simulation| {
         let environment = simulation.add_machine("client").start_process();
+        let max_log_group_count = spec.settings.log_group_count;
         let configs = generate_cluster_configs(&environment, spec).unwrap();
         let machines =
             configs.nodes.iter().map(|node| simulation.add_machine(&node.name)).collect();
@@ -55,6 +58,7 @@ pub fn run_unstarted(seed: u64, spec: ClusterSpec, scenario: impl AsyncFnOnce(&m
             is_new_cluster: Cell::new(true),
             machine_id: Some("original".into()),
             hold_timeout: Duration::ZERO,
+            max_log_group_count,
             nodes,
         })
         .await;
@@ -120,6 +124,7 @@ impl TestCluster {
         options.is_new_cluster = self.is_new_cluster.get();
         options.machine_id.clone_from(&self.machine_id);
         options.root.hold_timeout = self.hold_timeout;
+        options.root.max_log_group_count = self.max_log_group_count;
         options.root.max_page_length = 100;
         options.history.max_lease_count = MAX_LEASE_COUNT;
         let start = Node::start(environment.clone(), self.configs.nodes[index].clone(), options);
