@@ -16,7 +16,10 @@ Files still consume a number of the counter. Old commands name directories by ID
 Link counts do not replace holds or backups. A hold expires and names its holder, and a backup waits for a log group, so a count would be a third
 copy of the same fact. A held file now keeps its inode, which makes `fchmod` and `fstat` of a removed file ordinary requests.
 
-An inode records one entry. Hard links will need a second map for further entries, so that ordinary files do not pay for a list.
+An inode records one entry. A second map has the further entries of hard links, and a third the targets of symbolic links and the extended attributes, so that ordinary files pay for neither.
+
+Clients follow only relative links. `ln -s $PWD/x` on a mount stores `/mnt/store/x`: taken as a path of the store, that is a missing file or, worse, another one.
+ACLs are inherited in the state machine and not in the mount, so that the files of all clients get them in the same commit.
 
 ## Addresses
 

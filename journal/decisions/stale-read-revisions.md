@@ -40,6 +40,19 @@ output can still be published during its outage.
 The version in an entry had a second effect: `stat` or a pin of a renamed, unchanged file skipped the lookup that confirms its path. Without it, calls on a path
 that is replaced in every round trip never ended. The root leader therefore fetches that version after a rename, and keeps 65,536 of them as hints in its memory. A lost hint costs only the lookup.
 
+### Announcements
+
+Lookups showed a rename before the log group had it. If the root group could not reach that group, a client opened the new path and wrote, and a stale read of the old path returned that data.
+
+| Option | Consequence |
+|---|---|
+| A lookup of the new path waits for the record | No further commit. But a listing, or the absence of the old name, also reveals the rename, and delaying those blocks a directory for the whole outage of one group |
+| Record the next revision before the rename | Concurrent changes take that revision, and a refused rename leaves one that no replica reaches |
+| **A first command announces the rename, and its revision is recorded** | One more root commit. The log group needs no new state, and a rename that cannot be recorded has no effect |
+
+The rename no longer waits for the record of its own revision, which only makes stale reads of the new path possible. The removal of a file's last name is not announced, because no new path
+leads to the file: until that removal is acknowledged, a stale read can return a write through a handle that was opened under the same path.
+
 ## `PATH@SELECTOR` without a majority
 
 [An earlier attempt](../bugs/client/stale-read-with-selector-needs-majority.md) was undone, because a replica that has missed the creation of `/grid@1` reads `/grid`.

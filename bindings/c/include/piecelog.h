@@ -81,6 +81,8 @@ typedef struct {
 
 typedef void (*piecelog_entry_callback)(void *context, const char *name, bool is_directory);
 
+typedef void (*LinkCallback)(void *context, const char *target);
+
 typedef bool (*piecelog_watch_callback)(void *context, uint64_t version);
 
 // It and its tags are valid only during the callback that receives it.
@@ -165,6 +167,22 @@ piecelog_status piecelog_rename(const piecelog_client *client,
 
 // Removes a file, with all of its versions, or an empty directory.
 piecelog_status piecelog_remove(const piecelog_client *client, piecelog_string path);
+
+// Creates the symbolic link `path`. Clients follow only a relative `target` that stays in the store.
+piecelog_status piecelog_create_symbolic_link(const piecelog_client *client,
+                                              piecelog_string target,
+                                              piecelog_string path);
+
+// Gives the entry `source`, which is no directory, the further name `path`.
+piecelog_status piecelog_create_hard_link(const piecelog_client *client,
+                                          piecelog_string source,
+                                          piecelog_string path);
+
+// Calls `callback` with the target of the symbolic link `path`.
+piecelog_status piecelog_read_link(const piecelog_client *client,
+                                   piecelog_string path,
+                                   LinkCallback callback,
+                                   void *context);
 
 // Creates a directory and its missing parents.
 piecelog_status piecelog_create_directory(const piecelog_client *client,

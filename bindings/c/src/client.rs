@@ -26,6 +26,8 @@ pub struct FileStatus {
 pub type EntryCallback =
     Option<extern "C" fn(context: *mut c_void, name: *const c_char, is_directory: bool)>;
 
+pub type LinkCallback = Option<extern "C" fn(context: *mut c_void, target: *const c_char)>;
+
 /// Connects to the cluster that the file `config` describes. NULL selects PIECELOG_CONFIG, or else
 /// the default local cluster. Operations are retried for `timeout_seconds`, or 60 if it is negative.
 #[unsafe(no_mangle)]
@@ -133,6 +135,46 @@ pub extern "C" fn piecelog_rename(
 #[unsafe(no_mangle)]
 pub extern "C" fn piecelog_remove(client: Option<&Client>, path: Text) -> Status {
     run_call(|| get_client(client)?.remove(path.decode("path")?))
+}
+
+/// Creates the symbolic link `path`. Clients follow only a relative `target` that stays in the store.
+#[unsafe(no_mangle)]
+pub extern "C" fn piecelog_create_symbolic_link(
+    client: Option<&Client>,
+    target: Text,
+    path: Text,
+) -> Status {
+    run_call(|| {
+        get_client(client)?.create_symbolic_link(target.decode("target")?, path.decode("path")?)
+    })
+}
+
+/// Gives the entry `source`, which is no directory, the further name `path`.
+#[unsafe(no_mangle)]
+pub extern "C" fn piecelog_create_hard_link(
+    client: Option<&Client>,
+    source: Text,
+    path: Text,
+) -> Status {
+    run_call(|| {
+        get_client(client)?.create_hard_link(source.decode("source")?, path.decode("path")?)
+    })
+}
+
+/// Calls `callback` with the target of the symbolic link `path`.
+#[unsafe(no_mangle)]
+pub extern "C" fn piecelog_read_link(
+    client: Option<&Client>,
+    path: Text,
+    callback: LinkCallback,
+    context: *mut c_void,
+) -> Status {
+    run_call(|| {
+        let callback = require_pointer("callback", callback)?;
+        let target = convert_to_c_string(&get_client(client)?.read_link(path.decode("path")?)?);
+        callback(context, target.as_ptr());
+        Ok(())
+    })
 }
 
 /// Creates a directory and its missing parents.

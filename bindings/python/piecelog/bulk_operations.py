@@ -89,7 +89,8 @@ class BulkOperations(AbstractFileSystem):
             if source == target and (source == only_source or not paths.is_single_path(path2)):
                 continue
             can_merge = is_directory and source != target
-            if can_merge and (depth is not None or (recursive and self.isdir(target))):
+            must_merge = can_merge and (depth is not None or (recursive and self.isdir(target)))
+            if must_merge and self._find_entry_kind(source) != "link":
                 merged_directories.add(source)
                 pending += paths.list_children(self, transfer)
             else:
@@ -108,7 +109,7 @@ class BulkOperations(AbstractFileSystem):
             matches = paths.match_pattern(self, argument, maxdepth, literal_brackets=True)
             if matches is not None:
                 depth_by_path |= dict.fromkeys(matches, paths.reduce_depth(maxdepth))
-            elif not recursive or self.exists(argument):
+            elif not recursive or self._has_entry(self._strip_protocol(argument)):
                 depth_by_path[self._strip_protocol(argument)] = maxdepth
         if arguments and not depth_by_path:
             raise paths.describe_missing_paths(path)
@@ -116,6 +117,15 @@ class BulkOperations(AbstractFileSystem):
             raise piecelog.InvalidArgumentError(f"cannot remove {path!r}, the root directory")
         for selected_path, depth in sorted(depth_by_path.items(), reverse=True):
             self._remove_tree(selected_path, depth if recursive else 0)
+
+    def _find_entry_kind(self, path: str) -> str | None:
+        with suppress(FileNotFoundError, NotADirectoryError, piecelog.InvalidArgumentError):
+            return self.client.get_entry_kind(path)
+        return None
+
+    def _has_entry(self, path: str) -> bool:
+        """Unlike `exists`, return true for a link whose target is missing."""
+        return self.exists(path) or self._find_entry_kind(path) is not None
 
     def _reject_transaction(self, method_name: str) -> None:
         if self._intrans:

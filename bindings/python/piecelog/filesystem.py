@@ -79,7 +79,9 @@ class PiecelogFileSystem(BulkOperations):
                 return _describe_directory(path)
             except NotADirectoryError as error:
                 raise piecelog.NotFoundError(str(error)) from error
-            except (FileNotFoundError, piecelog.InvalidArgumentError):
+            except (FileNotFoundError, piecelog.InvalidArgumentError) as error:
+                if not isinstance(error, FileNotFoundError) and (info := self._find_other(path)):
+                    return info
                 if "@" not in path:
                     raise
                 source = self._pin_path(path)
@@ -139,6 +141,9 @@ class PiecelogFileSystem(BulkOperations):
         file_paths = [name for name in is_directory if name not in infos]
         for name, file_id, status in self.client._stat_files(file_paths):
             infos[name] = self._describe_status(name, file_id, status)
+        for name in file_paths:
+            if name not in infos and (other_info := self._find_other(name)):
+                infos[name] = other_info
         return [infos[name] for name in is_directory if name in infos]
 
     def modified(self, path: str) -> datetime:
@@ -319,6 +324,12 @@ class PiecelogFileSystem(BulkOperations):
     ) -> dict[str, Any]:
         content_id = ContentId(self.client._cluster_id, file_id, status.version)
         return describe_file(path, content_id, status.size, status.modified_time)
+
+    def _find_other(self, path: str) -> dict[str, Any] | None:
+        """Describe `path` if it is a link or a special file. `walk` does not enter such a link."""
+        if (kind := self._find_entry_kind(path)) not in ("link", "special"):
+            return None
+        return {"name": path, "type": "other", "size": 0, "islink": kind == "link"}
 
     def _find_info(self, path: str) -> dict[str, Any] | None:
         with suppress(FileNotFoundError, piecelog.VersionExpiredError):

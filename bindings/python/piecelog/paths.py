@@ -157,7 +157,7 @@ def list_children(fs: AbstractFileSystem, directory: Transfer) -> list[Transfer]
         Transfer(
             info["name"],
             posixpath.join(directory.target, posixpath.basename(info["name"])),
-            info["type"] == "directory",
+            info["type"] == "directory" or (info["type"] == "other" and fs.isdir(info["name"])),
             reduce_depth(directory.maxdepth),
         )
         for info in ([] if directory.maxdepth == 0 else fs.ls(directory.source, detail=True))

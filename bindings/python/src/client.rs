@@ -101,6 +101,26 @@ impl Client {
         run_detached(py, || self.handle.remove(path))
     }
 
+    /// Return "file", "directory", "link" or "special", without following a link at `path`.
+    fn get_entry_kind(&self, py: Python<'_>, path: &str) -> PyResult<&'static str> {
+        Ok(run_detached(py, || self.handle.get_entry_kind(path))?.get_name())
+    }
+
+    /// Create the symbolic link `path`. Clients follow only a relative `target` that stays in the store.
+    fn create_symbolic_link(&self, py: Python<'_>, target: &str, path: &str) -> PyResult<()> {
+        run_detached(py, || self.handle.create_symbolic_link(target, path))
+    }
+
+    /// Give the entry `source`, which is no directory, the further name `path`.
+    fn create_hard_link(&self, py: Python<'_>, source: &str, path: &str) -> PyResult<()> {
+        run_detached(py, || self.handle.create_hard_link(source, path))
+    }
+
+    /// Return the target of the symbolic link `path`.
+    fn read_link(&self, py: Python<'_>, path: &str) -> PyResult<String> {
+        run_detached(py, || self.handle.read_link(path))
+    }
+
     /// Create a directory and its missing parents.
     #[pyo3(signature = (path, exist_ok=false))]
     fn create_directory(&self, py: Python<'_>, path: &str, exist_ok: bool) -> PyResult<()> {
@@ -207,11 +227,15 @@ async fn find_file_status(
     client: &piecelog_client::Client,
     path: String,
 ) -> piecelog_client::Result<Option<(String, FileId, FileStatus)>> {
-    use ErrorKind::{IsADirectory, NotADirectory, NotFound};
+    use ErrorKind::{InvalidArgument, IsADirectory, NotADirectory, NotFound};
     let stat = |key: FileKey| async move { Ok((key.id, client.stat_key(key).await?)) };
     match client.run_on_confirmed_path(&path, false, stat).await {
         Ok((id, status)) => Ok(Some((path, id, status))),
-        Err(error) if matches!(error.kind, NotFound | NotADirectory | IsADirectory) => Ok(None),
+        Err(error)
+            if matches!(error.kind, NotFound | NotADirectory | IsADirectory | InvalidArgument) =>
+        {
+            Ok(None)
+        }
         Err(error) => Err(error),
     }
 }

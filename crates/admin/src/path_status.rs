@@ -5,10 +5,10 @@ use std::fmt;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use piecelog_client::{
-    Client, ErrorKind, FileKey, FileStatus, Inode, InodeId, Location, Result, Version,
+    Client, EntryKind, ErrorKind, FileKey, FileStatus, Inode, InodeId, Location, Result, Version,
     VersionSelector,
 };
-use piecelog_proto::{FileId, GroupId, format_error};
+use piecelog_proto::{FileId, GroupId};
 use serde::Serialize;
 
 const MAX_CONCURRENT_REQUESTS: usize = 256;
@@ -18,6 +18,20 @@ const MAX_CONCURRENT_REQUESTS: usize = 256;
 pub enum PathKind {
     File,
     Directory,
+    /// Only in a listing, because the status of a path is that of its target.
+    Link,
+    Special,
+}
+
+impl From<EntryKind> for PathKind {
+    fn from(kind: EntryKind) -> Self {
+        match kind {
+            EntryKind::File(_) => Self::File,
+            EntryKind::Directory => Self::Directory,
+            EntryKind::SymbolicLink { .. } => Self::Link,
+            EntryKind::Special(_) => Self::Special,
+        }
+    }
 }
 
 impl fmt::Display for PathKind {
@@ -32,6 +46,9 @@ pub struct PathStatus {
     /// The last component of `path`.
     pub name: String,
     pub kind: PathKind,
+    /// The target of a link, in a listing with summaries.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub link_target: Option<String>,
     #[serde(flatten)]
     pub file: Option<FileSummary>,
 }
@@ -39,7 +56,7 @@ pub struct PathStatus {
 impl PathStatus {
     fn new(path: &str, kind: PathKind, file: Option<FileSummary>) -> Self {
         let name = path.trim_end_matches('/').rsplit('/').next().unwrap_or_default().to_owned();
-        Self { path: path.to_owned(), name, kind, file }
+        Self { path: path.to_owned(), name, kind, link_target: None, file }
     }
 
     pub fn is_directory(&self) -> bool {
@@ -125,35 +142,46 @@ pub async fn list_directory(
         |name: &str| format!("{}/{name}", location.path.as_str().trim_end_matches('/'));
     if !include_summaries {
         let describe_entry = |(name, inode): (String, Inode)| {
-            let kind = if inode.is_directory() { PathKind::Directory } else { PathKind::File };
-            PathStatus::new(&build_path(&name), kind, None)
+            PathStatus::new(&build_path(&name), inode.kind.into(), None)
         };
         return Ok(listing.entries.into_iter().map(describe_entry).collect());
     }
     let mut statuses = Vec::new();
     let directory = listing.directory.inode.id;
-    for (name, summary) in summarize_entries(client, directory, listing.entries).await? {
-        statuses.extend(ignore_absence(describe_path(&build_path(&name), summary))?);
+    let (files, others): (Vec<_>, Vec<_>) =
+        listing.entries.into_iter().partition(|(_, inode)| inode.get_file().is_some());
+    for (name, summary) in summarize_files(client, directory, files).await? {
+        // A link or a special file that has just replaced the file counts as a later entry.
+        if !summary.as_ref().is_err_and(|error| error.kind == ErrorKind::InvalidArgument) {
+            statuses.extend(ignore_absence(describe_path(&build_path(&name), summary))?);
+        }
     }
+    let describe_entry = |(name, inode): (String, Inode)| async move {
+        let mut status = PathStatus::new(&build_path(&name), inode.kind.into(), None);
+        if inode.is_symbolic_link() {
+            let details = ignore_absence(client.fetch_details(inode.id.into()).await)?;
+            status.link_target = details.and_then(|(_, details)| details.link_target);
+        }
+        Result::<_>::Ok(status)
+    };
+    let others = stream::iter(others).map(describe_entry).buffered(MAX_CONCURRENT_REQUESTS);
+    statuses.extend(others.try_collect::<Vec<_>>().await?);
+    statuses.sort_by(|left, right| left.name.cmp(&right.name));
     Ok(statuses)
 }
 
-/// Summarizes each entry at a version that its name has had in `directory`, wherever that moves.
-async fn summarize_entries(
+/// Summarizes each file at a version that its name has had in `directory`, wherever that moves.
+async fn summarize_files(
     client: &Client,
     directory: InodeId,
     entries: Vec<(String, Inode)>,
 ) -> Result<Vec<(String, Result<FileSummary>)>> {
     let summarize_file = |key| summarize_version(client, key, VersionSelector::Latest);
     let summarize_entry = |(name, inode): (String, Inode)| async move {
-        let summary = match inode.get_file() {
-            Some(key) => match summarize_file(key).await {
-                Err(error) if error.kind != ErrorKind::NotFound => return Err(error),
-                summary => summary,
-            },
-            None => Err(format_error!(IsADirectory, "{name:?} is a directory")),
-        };
-        Ok((name, inode, summary))
+        match summarize_file(inode.get_file().expect("the entry is a file")).await {
+            Err(error) if error.kind != ErrorKind::NotFound => Err(error),
+            summary => Ok((name, inode, summary)),
+        }
     };
     let summaries = stream::iter(entries).map(summarize_entry).buffered(MAX_CONCURRENT_REQUESTS);
     let summaries: Vec<_> = summaries.try_collect().await?;
@@ -161,7 +189,7 @@ async fn summarize_entries(
     let listing = ignore_absence(client.list_inodes(&directory.into()).await)?;
     let inodes = &BTreeMap::from_iter(listing.into_iter().flat_map(|listing| listing.entries));
     let confirm_entry = |(name, inode, mut summary): (String, Inode, _)| async move {
-        if !inode.is_directory() && inodes.get(&name) != Some(&inode) {
+        if inodes.get(&name) != Some(&inode) {
             let location = Location::from_name(directory, &name)?;
             summary = client.run_on_location(&location, false, summarize_file).await;
         }

@@ -90,6 +90,8 @@ pub enum ClientCommand {
     Ls(listing::ListCommand),
     /// Remove a file with all of its versions, or a directory
     Rm(namespace::RemoveCommand),
+    /// Create a hard or symbolic link
+    Ln(namespace::LinkCommand),
     /// Rename a file or directory
     Mv(namespace::MoveCommand),
     /// Set the size of a file, and print the new version
@@ -167,6 +169,7 @@ impl ClientCommand {
             Self::Stat(command) => command.run(client, options).await,
             Self::Ls(command) => command.run(client, options).await,
             Self::Rm(command) => command.run(client, options).await,
+            Self::Ln(command) => command.run(client, options).await,
             Self::Mv(command) => command.run(client, options).await,
             Self::Truncate(command) => command.run(client, options).await,
             Self::Write(command) => command.run(client, options).await,

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use piecelog_proto::log::{FileStatus, VersionSelector};
-use piecelog_proto::namespace::{Inode, Location, NamespaceChange};
+use piecelog_proto::namespace::{Inode, LinkPolicy, Location, NamespaceChange};
 use piecelog_proto::{ErrorKind, FileKey, Result, format_error};
 use piecelog_rpc::{ClusterAccess, ClusterRouter, ConnectionPool, PoolOptions};
 use piecelog_runtime::Environment;
@@ -22,6 +22,7 @@ const FENCE_COUNT_TIMEOUT: Duration = Duration::from_millis(500);
 #[derive(Clone)]
 pub struct Client {
     pub(crate) session: Arc<Session>,
+    link_policy: LinkPolicy,
 }
 
 impl Client {
@@ -54,7 +55,20 @@ impl Client {
     /// Uses the connections and the cluster map of `router`, such as those of a node.
     pub fn from_router(router: ClusterRouter, options: ClientOptions) -> Result<Self> {
         options.validate()?;
-        Ok(Self { session: Arc::new(Session::new(router.clone_without_revisions(), options)) })
+        Ok(Self::from_session(Arc::new(Session::new(router.clone_without_revisions(), options))))
+    }
+
+    pub(crate) fn from_session(session: Arc<Session>) -> Self {
+        Self { session, link_policy: LinkPolicy::Follow }
+    }
+
+    /// Returns a clone whose lookups, listings and opens follow no symbolic link.
+    pub fn refuse_links(&self) -> Self {
+        Self { link_policy: LinkPolicy::Never, ..self.clone() }
+    }
+
+    pub(crate) fn parse_location(&self, path: &str) -> Result<Location> {
+        Ok(Location { links: self.link_policy, ..Location::parse(path)? })
     }
 
     pub fn router(&self) -> &ClusterRouter {
@@ -174,5 +188,12 @@ pub(crate) fn parse_file_location(path: &str) -> Result<Location> {
 }
 
 pub(crate) fn get_file_key(location: &Location, inode: Inode) -> Result<FileKey> {
-    inode.get_file().ok_or_else(|| format_error!(IsADirectory, "{location} is a directory"))
+    inode.get_file().ok_or_else(|| match inode.is_directory() {
+        true => format_error!(IsADirectory, "{location} is a directory"),
+        false => format_error!(
+            InvalidArgument,
+            "{location} is a {} entry, which has no content",
+            inode.kind.get_name()
+        ),
+    })
 }

@@ -4,13 +4,14 @@ use futures::StreamExt;
 use futures::stream::{self, BoxStream};
 use piecelog_proto::log::{Consistency, GetFileStatus, MinimumState};
 use piecelog_proto::namespace::{
-    ChangeNamespace, ChangeOptions, DirectoryPage, EntryKind, ExpectedEntry, GetResultCount, Inode,
-    ListDirectory, Location, Lookup, NamespaceChange, Precondition, ResolvedInode, WatchNamespace,
-    WatchResult,
+    ChangeNamespace, ChangeOptions, DirectoryPage, EntryKind, ExpectedEntry, GetInodeDetails,
+    GetResultCount, Inode, InodeDetails, ListDirectory, Location, Lookup, NamespaceChange,
+    Precondition, ResolvedInode, WatchNamespace, WatchResult,
 };
 use piecelog_proto::{ErrorKind, GroupId, InodeId, Result, format_error};
 use piecelog_rpc::CallError;
 
+use crate::client::parse_file_location;
 use crate::lease::classify_failed_change;
 use crate::path_resolution::check_deadline;
 use crate::publication::should_repeat_poll;
@@ -26,13 +27,19 @@ pub struct DirectoryEntry {
 pub type NamespaceWatch = BoxStream<'static, Result<WatchResult>>;
 
 impl Client {
+    /// Returns the kind of the entry `path` itself, also if it is a symbolic link.
+    pub async fn get_entry_kind(&self, path: &str) -> Result<EntryKind> {
+        Ok(self.send_lookup(&self.parse_location(path)?.to_last_entry(), None).await?.inode.kind)
+    }
+
+    /// Like every operation on a file, this follows a symbolic link at `path`.
     pub async fn lookup(&self, path: &str) -> Result<EntryKind> {
         Ok(self.lookup_entry(path, false).await?.kind)
     }
 
     /// Like [`Self::lookup`], but returns all attributes.
     pub async fn lookup_entry(&self, path: &str, allow_stale: bool) -> Result<Inode> {
-        let inode = self.resolve_location(&Location::parse(path)?, allow_stale).await?.inode;
+        let inode = self.resolve_location(&self.parse_location(path)?, allow_stale).await?.inode;
         if path.ends_with('/') && !inode.is_directory() {
             return Err(format_error!(NotADirectory, "{path:?} is not a directory"));
         }
@@ -55,7 +62,7 @@ impl Client {
     /// Returns the entries of a directory, ordered by name. An entry that is added or removed
     /// during the call may be missing.
     pub async fn list(&self, path: &str) -> Result<Vec<DirectoryEntry>> {
-        let entries = self.list_inodes(&Location::parse(path)?).await?.entries.into_iter();
+        let entries = self.list_inodes(&self.parse_location(path)?).await?.entries.into_iter();
         Ok(entries.map(|(name, inode)| DirectoryEntry { name, kind: inode.kind }).collect())
     }
 
@@ -81,7 +88,7 @@ impl Client {
         Ok(listing)
     }
 
-    /// Moves a file or directory. An existing target gives `AlreadyExists` unless `replace` is set.
+    /// Moves an entry. An existing target gives `AlreadyExists` unless `replace` is set.
     /// If either path has a final slash, `source` must be a directory.
     pub async fn rename(&self, source: &str, target: &str, replace: bool) -> Result<()> {
         let has_final_slash = source.ends_with('/') || target.ends_with('/');
@@ -90,7 +97,7 @@ impl Client {
         self.change_entry(NamespaceChange::Rename { source, target, replace }, directory).await
     }
 
-    /// Removes a file or an empty directory. With a final slash, `path` must be a directory.
+    /// Removes an entry, but no directory with entries. With a final slash, `path` must be a directory.
     pub async fn remove(&self, path: &str) -> Result<()> {
         let location = Location::parse(path)?;
         let directory = path.ends_with('/').then(|| location.clone());
@@ -101,6 +108,30 @@ impl Client {
         let change =
             NamespaceChange::CreateDirectory { location: Location::parse(path)?, exist_ok };
         self.change_namespace(change).await.map(drop)
+    }
+
+    /// Creates the symbolic link `path`. Clients follow only a relative `target` that stays in the store.
+    pub async fn create_symbolic_link(&self, target: &str, path: &str) -> Result<()> {
+        let (location, target) = (parse_file_location(path)?, target.into());
+        self.change_entry(NamespaceChange::CreateSymbolicLink { location, target }, None).await
+    }
+
+    /// Gives the entry `source`, which is no directory, the further name `path`.
+    pub async fn create_hard_link(&self, source: &str, path: &str) -> Result<()> {
+        let (source, target) = (parse_file_location(source)?, parse_file_location(path)?);
+        self.change_entry(NamespaceChange::Link { source, target }, None).await
+    }
+
+    /// Returns the target of the symbolic link `path`.
+    pub async fn read_link(&self, path: &str) -> Result<String> {
+        let (_, details) = self.fetch_details(self.parse_location(path)?.to_last_entry()).await?;
+        details
+            .link_target
+            .ok_or_else(|| format_error!(InvalidArgument, "{path:?} is no symbolic link"))
+    }
+
+    pub async fn fetch_details(&self, location: Location) -> Result<(Inode, InodeDetails)> {
+        self.session.query_group(GroupId::ROOT, &GetInodeDetails { location }).await
     }
 
     /// Applies `change` at most once, and returns the inode that it created, moved, changed or removed.

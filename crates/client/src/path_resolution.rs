@@ -120,14 +120,14 @@ impl Client {
 
     /// Parses `path`. One with a final slash names no file, so it gives the error of its lookup.
     async fn locate_file(&self, path: &str) -> Result<Location> {
-        let location = Location::parse(path)?;
+        let location = self.parse_location(path)?;
         if path.ends_with('/') {
             get_file_key(&location, Box::pin(self.lookup_entry(path, false)).await?)?;
         }
         Ok(location)
     }
 
-    /// Like [`Self::resolve_location`], for a caller to which a directory is an error. Only a majority
+    /// Like [`Self::resolve_location`], for a caller to which any other kind than a file is an error. Only a majority
     /// can give an error (I3).
     async fn resolve_file_location(
         &self,
@@ -135,7 +135,7 @@ impl Client {
         allow_stale: bool,
     ) -> Result<ResolvedInode> {
         let resolved = self.resolve_location(location, allow_stale).await?;
-        if !allow_stale || !resolved.inode.is_directory() {
+        if !allow_stale || resolved.inode.get_file().is_some() {
             return Ok(resolved);
         }
         get_file_key(location, Box::pin(self.send_lookup(location, None)).await?.inode)?;
@@ -211,7 +211,7 @@ impl Client {
     /// Returns whether no majority answers, and `path` is absent from a replica that has reached the
     /// revision that this client has seen.
     async fn is_absent_from_minority(&self, path: &str) -> Result<bool> {
-        let Ok(location) = Location::parse(path) else { return Ok(false) };
+        let Ok(location) = self.parse_location(path) else { return Ok(false) };
         if self.try_majority_lookup(&location).await.is_some() {
             return Ok(false);
         }

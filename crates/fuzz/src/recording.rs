@@ -79,7 +79,7 @@ async fn run_workload(client: &Client, directory: &str) -> Result<()> {
     let preconditions = vec![Precondition { location: Location::parse(directory)?, expected }];
     let change =
         NamespaceChange::CreateFile { location: Location::parse(&clone_path)?, exist_ok: true };
-    let options = ChangeOptions { preconditions, creation_mode: Some(0o600), creation_owner: None };
+    let options = ChangeOptions { preconditions, creation_mode: Some(0o600), ..Default::default() };
     client.change_namespace_if(change, options).await?;
     Ok(client.remove(&renamed_path).await?)
 }

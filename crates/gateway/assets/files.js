@@ -56,7 +56,7 @@ function renderDirectory(path) {
   const columns = [
     [
       "Name",
-      (entry) => createPathLink(entry.path, entry.name + (entry.kind === "file" ? "" : "/")),
+      (entry) => createPathLink(entry.path, entry.name + (entry.kind === "directory" ? "/" : "")),
       "wide",
     ],
     ["Version", formatFileField("version", formatCount), "number"],

@@ -14,6 +14,7 @@ use serde::Deserialize;
 use crate::authentication::wait_for_revocation;
 use crate::error::{HttpError, HttpResult};
 use crate::file_request::{FileRequest, Parameters, format_version_id};
+use crate::signature::SignedUrl;
 use crate::state::SharedState;
 
 #[derive(Deserialize)]
@@ -28,7 +29,10 @@ pub(crate) async fn stream_events(
     uri: Uri,
     headers: HeaderMap,
 ) -> HttpResult<impl IntoResponse> {
-    let file = request.open_file(&state.client).await?;
+    // A signature permits only its own path, in which anyone who may write there could put a link.
+    let is_signed = SignedUrl::parse(&uri).is_some();
+    let client = if is_signed { state.client.refuse_links() } else { state.client.clone() };
+    let file = request.open_file(&client).await?;
     let (key, cluster_id) = (file.key(), request.cluster_id);
     let last_event_id = headers.get("last-event-id").and_then(|id| id.to_str().ok());
     let min_version = match last_event_id.filter(|id| !id.is_empty()).or(after.as_deref()) {
@@ -39,9 +43,7 @@ pub(crate) async fn stream_events(
         Some(_) => {
             file.watch(request.selector, min_version).map_ok(move |reached| (key, reached)).boxed()
         }
-        None => {
-            state.client.watch_path_from(&request.path, Some(request.selector), key, min_version)
-        }
+        None => client.watch_path_from(&request.path, Some(request.selector), key, min_version),
     };
     let revocation = wait_for_revocation(state, uri, headers).map(Err).into_stream();
     // `try_unfold` ends the stream after its first error.

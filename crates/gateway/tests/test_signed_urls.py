@@ -37,3 +37,15 @@ def test_signed_url_has_the_origin_of_the_proxy(gateway, file, path):
         assert requests.get(signed["url"].replace("https://store.test", gateway.url)).text == "data"
     for headers in [{"X-Forwarded-Proto": "ftp"}, {"X-Forwarded-Host": "store.test/path"}]:
         assert gateway.send_request(f"/api/sign{path}", headers).status_code == 400
+
+
+def test_signed_urls_follow_no_link_that_takes_their_path(gateway, client, file, path):
+    file.write(0, b"data")
+    signed = gateway.get_json(f"/api/sign{path}")
+    client.create(f"{path}.secret").write(0, b"secret")
+    client.remove(path)
+    client.create_symbolic_link(f"{path.rpartition('/')[2]}.secret", path)
+    assert gateway.send_request(f"/files{path}").text == "secret"
+    assert requests.get(signed["url"]).text == "data"
+    with requests.get(signed["events_url"], stream=True) as response:
+        assert response.status_code == 400

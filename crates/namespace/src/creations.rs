@@ -94,6 +94,7 @@ impl Namespace {
         match self.tree.find_inode(location)? {
             Some(_) if !creation.exist_ok => Err(describe_existing_entry(location)),
             Some(inode) if inode.is_directory() => Err(describe_unexpected_directory(location)),
+            Some(inode) if inode.get_file().is_none() => Err(describe_existing_entry(location)),
             inode => Ok(inode),
         }
     }

@@ -3,8 +3,6 @@
 //! In those formats a file had an inode ID of its own, by which a separate table stored its owner
 //! and its change time.
 
-use std::sync::Arc;
-
 use imbl::OrdMap;
 use piecelog_proto::namespace::{EntryKey, Inode, Location, ModificationTime, Owner};
 use piecelog_proto::{FileKey, InodeId, Version};
@@ -50,6 +48,8 @@ pub(crate) struct SnapshotConversion {
     inode_ids: OrdMap<InodeId, InodeId>,
     /// The details of the undecided files, whose chunks come later, by their former IDs.
     early_details: OrdMap<InodeId, InodeDetails>,
+    /// The number of the restored subdirectories of each directory, which may come later.
+    subdirectory_counts: OrdMap<InodeId, u32>,
 }
 
 impl SnapshotConversion {
@@ -73,14 +73,14 @@ impl Namespace {
             LegacyCommand::LowerVersion { entry, file, lost_version, modified }
                 if self.tree.inodes.get(&InodeId::from(file.id)).is_some_and(|record| {
                     record.entry == Some(entry.clone())
-                        && record.inode.modified.version == lost_version
+                        && record.to_inode(file.id.into()).modified.version == lost_version
                 }) =>
             {
                 (file, modified)
             }
             _ => return,
         };
-        self.tree.get_record_mut(file.id.into()).inode.modified = modified;
+        self.tree.update_inode(file.id.into(), |inode| inode.modified = modified);
     }
 
     pub(crate) fn restore_legacy_chunk(&mut self, chunk: LegacyChunk) {
@@ -94,7 +94,9 @@ impl Namespace {
             LegacyChunk::Details(details) => {
                 for (former_id, details) in details {
                     match self.conversion.inode_ids.get(&former_id) {
-                        Some(&id) => details.apply_to(&mut self.tree.get_record_mut(id).inode),
+                        Some(&id) => {
+                            self.tree.update_inode(id, |inode| details.apply_to(inode));
+                        }
                         None => drop(self.conversion.early_details.insert(former_id, details)),
                     }
                 }
@@ -114,8 +116,16 @@ impl Namespace {
         self.conversion.inode_ids.insert(inode.id, id);
         self.conversion.early_details.remove(&inode.id).unwrap_or_default().apply_to(&mut inode);
         let rename_revision = if id == InodeId::ROOT { 0 } else { FIRST_REVISION };
-        let inode = Inode { id, revision: FIRST_REVISION, ..inode };
-        self.tree.store_record(Arc::new(InodeRecord { inode, entry, rename_revision }));
+        let counts = &mut self.conversion.subdirectory_counts;
+        if let Some(&EntryKey { directory, .. }) = entry.as_ref().filter(|_| inode.is_directory()) {
+            *counts.entry(directory).or_default() += 1;
+            if self.tree.inodes.contains_key(&directory) {
+                self.tree.update_inode(directory, |inode| inode.subdirectory_count += 1);
+            }
+        }
+        let subdirectory_count = counts.get(&id).copied().unwrap_or(0);
+        let inode = Inode { id, revision: FIRST_REVISION, subdirectory_count, ..inode };
+        self.tree.store_record(InodeRecord { inode, entry, rename_revision });
     }
 }
 

@@ -5,6 +5,7 @@
 //! records an intent to delete the history. Every inode of a file therefore has a history, and
 //! every history has an entry, a hold or an intent.
 
+mod changes;
 mod creations;
 mod deleted_files;
 mod feed;
@@ -24,9 +25,7 @@ use std::ops::RangeInclusive;
 
 use imbl::OrdMap;
 use piecelog_proto::cluster::ClusterMap;
-use piecelog_proto::namespace::{
-    ChangeNamespace, ChangeOptions, EntryKind, HoldFiles, Inode, Location, NamespaceChange,
-};
+use piecelog_proto::namespace::{ChangeNamespace, EntryKind, HoldFiles, Inode, Location};
 use piecelog_proto::publication::UntaggedFile;
 use piecelog_proto::{FileId, FileKey, GroupId, InodeId, Result, RpcError};
 use serde::{Deserialize, Serialize};
@@ -35,12 +34,13 @@ pub use self::creations::Creation;
 pub use self::feed::MAX_EVENT_COUNT;
 use self::holds::Holds;
 use self::legacy::{LegacyCommand, SnapshotConversion};
+pub use self::renames::RecordedRevisions;
 use self::renames::RenameRevisions;
 use self::replaced_files::ReplacedFiles;
 pub use self::results::AppliedChange;
 use self::results::RecentResults;
 pub use self::snapshot::{NamespaceChunk, split_into_chunks};
-use self::tree::{ChangeContext, describe_existing_entry, validate_mode};
+use self::tree::ChangeContext;
 pub use self::tree::{DirectoryTree, InodeRecord};
 
 /// A file ID is its log group's ID followed by a counter of this many bits. The IDs of a group are
@@ -53,6 +53,13 @@ pub enum NamespaceCommand {
     Change {
         request: Box<ChangeNamespace>,
         unix_ms: u64,
+        /// Present if an earlier command has returned [`ChangeProgress::Announced`].
+        #[serde(default)]
+        recorded_revisions: RecordedRevisions,
+    },
+    /// Ends the announcements up to `last_revision`. A change that still needs one announces it again.
+    WithdrawAnnouncements {
+        last_revision: u64,
     },
     /// Reports the log group's final answer to an [`Intent::Create`].
     FinishCreation {
@@ -88,6 +95,12 @@ pub enum ChangeProgress {
     /// finished, the request either has a result or can be applied again.
     Pending {
         file: FileKey,
+    },
+    /// The request can be applied again once the log groups of the files that are, or lie below,
+    /// these inodes have recorded their last rename.
+    Announced {
+        inode: Inode,
+        other: Option<Inode>,
     },
 }
 
@@ -177,8 +190,12 @@ impl Namespace {
         self.conversion.finish();
         let begin_command = |unix_ms| self.tree.begin_command(unix_ms, feature_level);
         match command {
-            NamespaceCommand::Change { request, unix_ms } => {
-                return self.apply_request(*request, map, begin_command(unix_ms)).map(Some);
+            NamespaceCommand::Change { request, unix_ms, recorded_revisions } => {
+                let context = begin_command(unix_ms);
+                return self.apply_request(*request, &recorded_revisions, map, context).map(Some);
+            }
+            NamespaceCommand::WithdrawAnnouncements { last_revision } => {
+                self.renames.withdraw_announcements(last_revision);
             }
             NamespaceCommand::FinishCreation { file, result, unix_ms } => {
                 self.finish_creation(file, result, begin_command(unix_ms));
@@ -202,120 +219,6 @@ impl Namespace {
             NamespaceCommand::Legacy(command) => self.apply_legacy_command(command),
         }
         Ok(None)
-    }
-
-    fn apply_request(
-        &mut self,
-        request: ChangeNamespace,
-        map: &ClusterMap,
-        context: ChangeContext,
-    ) -> Result<ChangeProgress, RpcError> {
-        if let Some(result) = self.results.find_result(&request)? {
-            return Ok(ChangeProgress::Applied(result?));
-        }
-        let request_id = request.request_id;
-        let result = match self.apply_change(request, map, context) {
-            Ok(progress @ ChangeProgress::Pending { .. }) => return Ok(progress),
-            Ok(ChangeProgress::Applied(applied)) => Ok(applied),
-            Err(error) => Err(error),
-        };
-        self.results.record_result(request_id, result.clone(), context);
-        Ok(ChangeProgress::Applied(result?))
-    }
-
-    fn apply_change(
-        &mut self,
-        ChangeNamespace { request_id, change, options, .. }: ChangeNamespace,
-        map: &ClusterMap,
-        context: ChangeContext,
-    ) -> Result<ChangeProgress> {
-        // This comes first, because the pending creation may be an earlier attempt of this request,
-        // which must not fail while that attempt can still succeed.
-        if let NamespaceChange::CreateFile { location, .. }
-        | NamespaceChange::CloneFile { target: location, .. } = &change
-            && let Some(&file) = self.pending_locations.get(location)
-        {
-            return Ok(ChangeProgress::Pending { file });
-        }
-        validate_mode(options.creation_mode)?;
-        self.check_preconditions(&options.preconditions)?;
-        if let Some(file) = self.find_blocking_file(&change) {
-            return Ok(ChangeProgress::Pending { file });
-        }
-        let applied = match change {
-            NamespaceChange::CreateFile { location, exist_ok } => {
-                let creation =
-                    Creation { request_id, location, exist_ok, clone_source: None, options };
-                return self.begin_creation(creation, map);
-            }
-            NamespaceChange::CloneFile { source, version, target: location } => {
-                let clone_source = Some((source, version));
-                let creation =
-                    Creation { request_id, location, exist_ok: false, clone_source, options };
-                return self.begin_creation(creation, map);
-            }
-            NamespaceChange::CreateDirectory { location, exist_ok } => {
-                self.create_directory(&location, exist_ok, &options, context)?.into()
-            }
-            NamespaceChange::Rename { source, target, replace } => {
-                self.rename_inode(&source, &target, replace, context)?
-            }
-            NamespaceChange::Remove { location } => {
-                let inode = self.tree.remove_entry(&location, context)?;
-                self.forget_backup(&inode);
-                let unlinked_file = inode.get_file();
-                unlinked_file.inspect(|&file| self.release_file(file, context));
-                AppliedChange { inode, unlinked_file }
-            }
-            NamespaceChange::SetAttributes { location, mode, modified, owner } => {
-                self.tree.set_attributes(&location, mode, modified, owner, context)?.into()
-            }
-            NamespaceChange::LinkBackup { location, inode } => {
-                let file = self.replace_unlinked_file(&location, inode, context)?;
-                AppliedChange { inode, unlinked_file: Some(file) }
-            }
-        };
-        Ok(ChangeProgress::Applied(applied))
-    }
-
-    fn create_directory(
-        &mut self,
-        location: &Location,
-        exist_ok: bool,
-        options: &ChangeOptions,
-        context: ChangeContext,
-    ) -> Result<Inode> {
-        match self.tree.find_inode(location)? {
-            None => Ok(self.tree.create_inode(location, EntryKind::Directory, options, context)),
-            Some(inode) if exist_ok && inode.is_directory() => Ok(inode),
-            Some(_) => Err(describe_existing_entry(location)),
-        }
-    }
-
-    fn rename_inode(
-        &mut self,
-        source: &Location,
-        target: &Location,
-        replace: bool,
-        context: ChangeContext,
-    ) -> Result<AppliedChange> {
-        let is_unmoved = self.tree.get_inode(source).ok() == self.tree.get_inode(target).ok();
-        let (inode, replaced) = self.tree.rename_inode(source, target, replace, context)?;
-        if !is_unmoved {
-            self.forget_backup(&inode);
-            self.renames.record_rename(inode.kind, context.revision);
-        }
-        let unlinked_file = replaced.and_then(|replaced| replaced.get_file());
-        match unlinked_file {
-            Some(file) if context.feature_level < 2 => self.release_file(file, context),
-            Some(file) => {
-                let entry = self.tree.get_entry(inode.id).expect("a moved inode has an entry");
-                self.begin_replacement(file, entry.clone());
-                self.renames.record_rename(EntryKind::File(file), context.revision);
-            }
-            None => {}
-        }
-        Ok(AppliedChange { inode, unlinked_file })
     }
 
     /// Deletes a file that has lost its entry, unless it is held.

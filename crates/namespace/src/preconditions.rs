@@ -12,7 +12,7 @@ impl Namespace {
     }
 
     fn check_precondition(&self, Precondition { location, expected }: &Precondition) -> Result<()> {
-        match (*expected, self.tree.get_inode(location)) {
+        match (*expected, self.tree.get_entry_inode(location)) {
             (ExpectedEntry::Inode(id), Ok(inode)) if inode.id == id => Ok(()),
             (ExpectedEntry::Inode(id), _) => {
                 Err(format_error!(Conflict, "{location} is not inode {id}"))

@@ -75,7 +75,8 @@ impl Namespace {
         let former_entry = self.replaced_files.undecided.remove(&file);
         if is_closed {
             if self.replaced_files.backups.remove(&file).is_some() {
-                self.tree.unlink_inode(file.id.into(), context);
+                let entry = self.tree.get_entry(file.id.into()).expect("a backup has one entry");
+                self.tree.unlink_entry(entry.clone(), context);
             }
             self.release_file(file, context);
         } else if let Some(entry) = former_entry {
@@ -85,7 +86,7 @@ impl Namespace {
         }
     }
 
-    /// Makes a backup that has been renamed or removed an ordinary file.
+    /// Makes a backup that has been renamed, linked or removed an ordinary file.
     pub(super) fn forget_backup(&mut self, inode: &Inode) {
         if let Some(file) = inode.get_file()
             && self.replaced_files.backups.remove(&file).is_some()
@@ -94,21 +95,29 @@ impl Namespace {
         }
     }
 
-    /// Returns a file whose intent decides the result of `change`: a backup to rename that may be
+    /// Returns a file whose intent decides the result of `change`: a backup to rename or link that may be
     /// closed, or an undecided file in a directory that must be empty.
     pub(super) fn find_blocking_file(&self, change: &NamespaceChange) -> Option<FileKey> {
         let find_in_directory = |location| {
-            let id = self.tree.get_inode(location).ok().filter(Inode::is_directory)?.id;
+            let id = self.tree.get_entry_inode(location).ok().filter(Inode::is_directory)?.id;
             let mut undecided = self.replaced_files.undecided.iter();
             undecided.find(|(_, entry)| entry.directory == id).map(|(&file, _)| file)
+        };
+        let find_closing_file = |location| {
+            let file = self.tree.get_entry_inode(location).ok()?.get_file()?;
+            self.get_closing_revision(file).map(|_| file)
         };
         match change {
             NamespaceChange::Remove { location } => find_in_directory(location),
             NamespaceChange::Rename { source, target, .. } => {
-                match self.tree.get_inode(source).ok()?.kind {
-                    EntryKind::File(file) => self.get_closing_revision(file).map(|_| file),
+                match self.tree.get_entry_inode(source).ok()?.kind {
                     EntryKind::Directory => find_in_directory(target),
+                    _ => find_closing_file(source),
                 }
+            }
+            NamespaceChange::Link { source, .. } => find_closing_file(source),
+            NamespaceChange::Exchange { source, target } => {
+                find_closing_file(source).or_else(|| find_closing_file(target))
             }
             _ => None,
         }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use piecelog_proto::namespace::{EntryKey, NamespaceEvent};
+use piecelog_proto::namespace::{EntryKey, InodeDetails, NamespaceEvent};
 use piecelog_proto::{FileKey, InodeId, Result};
 use serde::{Deserialize, Serialize};
 
@@ -10,10 +10,14 @@ use crate::legacy::LegacyChunk;
 use crate::{AppliedChange, InodeRecord, Namespace};
 
 const ITEMS_PER_CHUNK: usize = 8192;
+/// The details of one inode can have 68 KiB.
+const DETAILS_PER_CHUNK: usize = 128;
 
 #[derive(Serialize, Deserialize)]
 pub enum NamespaceChunk {
-    Inodes(Vec<Arc<InodeRecord>>),
+    Inodes(Vec<InodeRecord>),
+    FurtherEntries(Vec<(InodeId, EntryKey)>),
+    Details(Vec<(InodeId, Arc<InodeDetails>)>),
     Events(Vec<NamespaceEvent>),
     Results(Vec<(u128, Option<Result<AppliedChange>>)>),
     UndecidedFiles(Vec<(FileKey, EntryKey)>),
@@ -26,10 +30,18 @@ pub fn split_into_chunks<C: IntoIterator, T>(
     collection: C,
     create_chunk: fn(Vec<C::Item>) -> T,
 ) -> impl Iterator<Item = T> {
+    split_by_count(collection, ITEMS_PER_CHUNK, create_chunk)
+}
+
+fn split_by_count<C: IntoIterator, T>(
+    collection: C,
+    item_count: usize,
+    create_chunk: fn(Vec<C::Item>) -> T,
+) -> impl Iterator<Item = T> {
     // `into_iter` takes linear time, so `flatten` defers it to the thread that encodes.
     let mut items = std::iter::once(collection).flatten();
     std::iter::from_fn(move || {
-        let chunk = Vec::from_iter(items.by_ref().take(ITEMS_PER_CHUNK));
+        let chunk = Vec::from_iter(items.by_ref().take(item_count));
         (!chunk.is_empty()).then(|| create_chunk(chunk))
     })
 }
@@ -40,8 +52,18 @@ impl Namespace {
         use std::mem::take;
         let replaced_files = take(&mut self.replaced_files);
         split_into_chunks(take(&mut self.tree.inodes), |inodes| {
-            NamespaceChunk::Inodes(inodes.into_iter().map(|(_, record)| record).collect())
+            let records = inodes.into_iter().map(|(id, stored)| InodeRecord::new(id, &stored));
+            NamespaceChunk::Inodes(records.collect())
         })
+        .chain(split_into_chunks(
+            take(&mut self.tree.further_entries),
+            NamespaceChunk::FurtherEntries,
+        ))
+        .chain(split_by_count(
+            take(&mut self.tree.details),
+            DETAILS_PER_CHUNK,
+            NamespaceChunk::Details,
+        ))
         .chain(split_into_chunks(take(&mut self.tree.feed.events), NamespaceChunk::Events))
         .chain(split_into_chunks(take(&mut self.results.by_request_id), NamespaceChunk::Results))
         .chain(split_into_chunks(replaced_files.undecided, NamespaceChunk::UndecidedFiles))
@@ -53,6 +75,12 @@ impl Namespace {
             NamespaceChunk::Inodes(records) => {
                 records.into_iter().for_each(|record| self.tree.store_record(record));
             }
+            NamespaceChunk::FurtherEntries(entries) => {
+                entries
+                    .into_iter()
+                    .for_each(|(id, entry)| self.tree.store_further_entry(id, entry));
+            }
+            NamespaceChunk::Details(details) => self.tree.details.extend(details),
             NamespaceChunk::Events(events) => self.tree.feed.events.extend(events),
             NamespaceChunk::Results(results) => self.results.by_request_id.extend(results),
             NamespaceChunk::UndecidedFiles(files) => self.replaced_files.undecided.extend(files),
@@ -69,7 +97,9 @@ impl Namespace {
             .chain(replaced.backups.iter().map(|file| (file, true)));
         for (file, is_linked) in states {
             let record = self.tree.inodes.get(&InodeId::from(file.id));
-            if record.is_none_or(|record| record.entry.is_some() != is_linked) {
+            if record.is_none_or(|record| {
+                record.to_inode(file.id.into()).link_count != u32::from(is_linked)
+            }) {
                 return Err(format!("the replaced file {} has the inode {record:?}", file.id));
             }
         }

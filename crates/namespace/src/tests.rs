@@ -1,9 +1,13 @@
+mod attributes;
 mod extreme_values;
+mod links;
 mod model;
 mod replaced_files;
 
 use piecelog_controller::example_maps::create_map;
-use piecelog_proto::namespace::{ExpectedEntry, ListDirectory, Precondition};
+use piecelog_proto::namespace::{
+    AttributeChanges, ChangeOptions, ExpectedEntry, ListDirectory, NamespaceChange, Precondition,
+};
 use piecelog_proto::{ErrorKind, Version, format_error};
 
 use super::*;
@@ -45,8 +49,25 @@ impl Fixture {
 
     fn send_request(&mut self, request: &ChangeNamespace) -> Result<ChangeProgress, RpcError> {
         let request = ChangeNamespace { options: self.options.clone(), ..request.clone() };
-        let command = NamespaceCommand::Change { request: request.into(), unix_ms: 1 };
+        match self.send_command(&request, RecordedRevisions::new())? {
+            ChangeProgress::Announced { .. } => self.send_command(&request, self.record_renames()),
+            progress => Ok(progress),
+        }
+    }
+
+    fn send_command(
+        &mut self,
+        request: &ChangeNamespace,
+        recorded_revisions: RecordedRevisions,
+    ) -> Result<ChangeProgress, RpcError> {
+        let request = request.clone().into();
+        let command = NamespaceCommand::Change { request, unix_ms: 1, recorded_revisions };
         Ok(self.namespace.apply(command, &self.map, self.feature_level)?.unwrap())
+    }
+
+    fn record_renames(&self) -> RecordedRevisions {
+        let groups = self.map.list_log_groups();
+        groups.map(|group| (group, self.namespace.renames.get_revision(group))).collect()
     }
 
     fn finish_creation(&mut self, file: FileKey, result: Result<()>) {
@@ -78,7 +99,7 @@ impl Fixture {
                     self.finish_closing(file, 0, true);
                 }
                 Err(RpcError::Failed(error)) => return Err(error.kind),
-                Err(error) => panic!("unexpected error {error:?}"),
+                result => panic!("unexpected result {result:?}"),
             }
         }
     }
@@ -146,12 +167,8 @@ fn build_create_directory(path: &str) -> NamespaceChange {
 }
 
 fn build_set_mode(path: &str, mode: u16) -> NamespaceChange {
-    NamespaceChange::SetAttributes {
-        location: parse_path(path),
-        mode: Some(mode),
-        modified: None,
-        owner: None,
-    }
+    let changes = AttributeChanges { mode: Some(mode), ..Default::default() };
+    NamespaceChange::SetAttributes { location: parse_path(path), changes }
 }
 
 #[test]

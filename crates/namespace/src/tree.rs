@@ -2,11 +2,15 @@
 //!
 //! Both are persistent maps, so a copy for a snapshot takes constant time. Entries are ordered by
 //! `(directory, name)`: a page of a listing is one range scan, and renaming a directory moves one
-//! entry. Each inode also records its entry, so finding its path takes one step per ancestor.
+//! entry. Each inode also records one of its entries, so finding its path takes one step per ancestor.
 
+mod acl;
+mod attributes;
 mod backup_names;
 mod changes;
 mod file_listing;
+mod resolution;
+mod stored_inode;
 
 use std::iter::successors;
 use std::ops::Bound;
@@ -15,13 +19,16 @@ use std::sync::Arc;
 use imbl::{OrdMap, OrdSet};
 use piecelog_proto::limits::MAX_PATH_BYTES;
 use piecelog_proto::namespace::{
-    DirectoryPage, EntryKey, Inode, ListDirectory, Location, ResolvedInode, WatchResult,
+    DirectoryPage, EntryKey, Inode, InodeDetails, ListDirectory, Location, ResolvedInode,
+    WatchResult,
 };
 use piecelog_proto::path::{StorePath, is_temporary_name};
 use piecelog_proto::{Error, FileKey, GroupId, InodeId, Result, format_error, require};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::changes::ChangeContext;
+use self::resolution::Resolution;
+pub(crate) use self::stored_inode::StoredInode;
 use crate::feed::Feed;
 use crate::get_inode_range;
 
@@ -29,26 +36,37 @@ const MAX_MODE: u16 = 0o7777;
 /// The revision does not advance below feature level 4, so all earlier changes have this one.
 pub(crate) const FIRST_REVISION: u64 = 1;
 
+/// The form of an inode in a snapshot. See [`StoredInode`].
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct InodeRecord {
     pub inode: Inode,
-    /// The entry that names the inode. The root directory and a removed file have none.
     pub entry: Option<EntryKey>,
-    /// The revision at which the inode was last renamed, or 0.
     pub rename_revision: u64,
 }
 
+impl InodeRecord {
+    pub(crate) fn new(id: InodeId, stored: &StoredInode) -> Self {
+        let (entry, rename_revision) = (stored.entry.clone(), stored.rename_revision);
+        Self { inode: stored.to_inode(id), entry, rename_revision }
+    }
+}
+
+/// A snapshot stores the first three maps separately, in chunks, and the next two are indexes of them.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct DirectoryTree {
-    /// A snapshot stores these separately, in chunks.
     #[serde(skip)]
-    pub(crate) inodes: OrdMap<InodeId, Arc<InodeRecord>>,
-    /// An index of `inodes`.
+    pub(crate) inodes: OrdMap<InodeId, Arc<StoredInode>>,
+    /// The entries of each inode other than [`StoredInode::entry`].
+    #[serde(skip)]
+    pub(crate) further_entries: OrdSet<(InodeId, EntryKey)>,
+    /// Only symbolic links and inodes with extended attributes have an item.
+    #[serde(skip)]
+    pub(crate) details: OrdMap<InodeId, Arc<InodeDetails>>,
     #[serde(skip)]
     entries: OrdMap<EntryKey, InodeId>,
-    /// An index of the files in `inodes` that have a temporary name.
+    /// The keys of `entries` that have a temporary name.
     #[serde(skip)]
-    temporary_files: OrdSet<FileKey>,
+    temporary_entries: OrdSet<EntryKey>,
     /// The last number that an inode has consumed. Files consume one too, but keep their file ID.
     last_inode_id: InodeId,
     #[serde(default = "get_first_revision")]
@@ -57,24 +75,15 @@ pub struct DirectoryTree {
     pub(crate) feed: Feed,
 }
 
-/// How far a location leads through existing inodes.
-struct Resolution<'a> {
-    /// The last inode that exists.
-    record: &'a InodeRecord,
-    /// The names below `record` that do not exist.
-    missing_names: Vec<&'a str>,
-    /// The highest `rename_revision` of the existing inodes.
-    rename_revision: u64,
-}
-
 impl DirectoryTree {
     pub fn new(unix_ms: u64) -> Self {
         let inode = Inode { revision: FIRST_REVISION, ..Inode::new_root(unix_ms) };
-        let root = InodeRecord { inode, entry: None, rename_revision: 0 };
         Self {
-            inodes: OrdMap::unit(InodeId::ROOT, Arc::new(root)),
+            inodes: OrdMap::unit(InodeId::ROOT, Arc::new(StoredInode::new(inode, None, 0))),
+            further_entries: OrdSet::new(),
+            details: OrdMap::new(),
             entries: OrdMap::new(),
-            temporary_files: OrdSet::new(),
+            temporary_entries: OrdSet::new(),
             last_inode_id: InodeId::ROOT,
             revision: FIRST_REVISION,
             feed: Feed::default(),
@@ -91,38 +100,55 @@ impl DirectoryTree {
     }
 
     /// Iterates in the order of the inode IDs.
-    pub fn iter_inodes(&self) -> impl Iterator<Item = &InodeRecord> {
-        self.inodes.values().map(Arc::as_ref)
+    pub fn iter_inodes(&self) -> impl Iterator<Item = InodeRecord> {
+        self.inodes.iter().map(|(&id, stored)| InodeRecord::new(id, stored))
     }
 
     /// Iterates over the files of `group` that have an inode, in the order of their IDs.
     pub fn iter_files(&self, group: GroupId) -> impl Iterator<Item = FileKey> {
-        self.inodes.range(get_inode_range(group)).filter_map(|(_, record)| record.inode.get_file())
+        let inodes = self.inodes.range(get_inode_range(group));
+        inodes.filter_map(|(&id, stored)| stored.to_inode(id).get_file())
+    }
+
+    /// Iterates over the entries that name the inode `id`.
+    pub fn iter_entries(&self, id: InodeId) -> impl Iterator<Item = &EntryKey> {
+        let further_entries = self.further_entries.range((id, EntryKey::new(InodeId(0), ""))..);
+        let further_entries = further_entries.take_while(move |&&(other_id, _)| other_id == id);
+        self.get_entry(id).into_iter().chain(further_entries.map(|(_, entry)| entry))
     }
 
     pub fn list_temporary_files(&self) -> Vec<(FileKey, EntryKey)> {
-        let find_entry = |&file: &FileKey| Some((file, self.get_entry(file.id.into())?.clone()));
-        self.temporary_files.iter().filter_map(find_entry).collect()
+        let find_file =
+            |entry: &EntryKey| Some((self.find_child(entry)?.get_file()?, entry.clone()));
+        self.temporary_entries.iter().filter_map(find_file).collect()
     }
 
     pub fn look_up(&self, location: &Location) -> Result<ResolvedInode> {
-        let Resolution { record, missing_names, rename_revision } = self.resolve(location)?;
+        let Resolution { inode, entry, missing_names, rename_revision } = self.resolve(location)?;
         if !missing_names.is_empty() {
             return Err(describe_missing_entry(location));
         }
-        let parent = record.entry.as_ref().map(|entry| entry.directory);
-        Ok(ResolvedInode { inode: record.inode, parent, rename_revision, earlier_version: None })
+        let parent = entry.map(|entry| entry.directory);
+        Ok(ResolvedInode { inode, parent, rename_revision, earlier_version: None })
     }
 
     pub fn get_inode(&self, location: &Location) -> Result<Inode> {
         Ok(self.look_up(location)?.inode)
     }
 
-    /// Returns `None` if `location` could be created.
+    pub fn find_child(&self, entry: &EntryKey) -> Option<Inode> {
+        self.entries.get(entry).map(|&id| self.get_existing_inode(id))
+    }
+
+    pub fn get_details(&self, id: InodeId) -> InodeDetails {
+        self.details.get(&id).map(|details| InodeDetails::clone(details)).unwrap_or_default()
+    }
+
+    /// Returns the inode of the last entry of `location`, or `None` if that entry could be created.
     pub fn find_inode(&self, location: &Location) -> Result<Option<Inode>> {
-        let resolution = self.resolve(location)?;
+        let resolution = self.resolve_entry(location)?;
         self.check_path_length(&resolution, location)?;
-        Ok(resolution.missing_names.is_empty().then_some(resolution.record.inode))
+        Ok(resolution.missing_names.is_empty().then_some(resolution.inode))
     }
 
     /// Returns `None` for a file without a path, and for a path that is too long to use.
@@ -139,49 +165,96 @@ impl DirectoryTree {
         require_directory(&directory.inode, location)?;
         let mut children = self.iter_children(directory.inode.id, start_after);
         let page = children.by_ref().take(max_count);
-        let entries = page.map(|(key, id)| (key.name.to_string(), self.inodes[id].inode)).collect();
-        let has_more = children.next().is_some();
+        let entries = page.map(|(key, &id)| (key.name.to_string(), self.get_existing_inode(id)));
+        let (entries, has_more) = (entries.collect(), children.next().is_some());
         Ok(DirectoryPage { revision: self.revision, directory, entries, has_more })
     }
 
     /// Iterates over the entries below `directory`. Each comes with the number of bytes that its
     /// path has beyond that of `directory`.
-    pub fn iter_subtree(&self, directory: InodeId) -> impl Iterator<Item = (&InodeRecord, usize)> {
+    pub fn iter_subtree(
+        &self,
+        directory: InodeId,
+    ) -> impl Iterator<Item = (&EntryKey, Inode, usize)> {
         let mut stack = vec![(self.iter_children(directory, ""), 0)];
         std::iter::from_fn(move || {
             loop {
                 let (children, parent_bytes) = stack.last_mut()?;
-                let Some((key, id)) = children.next() else {
+                let Some((key, &id)) = children.next() else {
                     stack.pop();
                     continue;
                 };
-                let (record, path_bytes) = (&*self.inodes[id], *parent_bytes + 1 + key.name.len());
-                if record.inode.is_directory() {
-                    stack.push((self.iter_children(*id, ""), path_bytes));
+                let (inode, path_bytes) =
+                    (self.get_existing_inode(id), *parent_bytes + 1 + key.name.len());
+                if inode.is_directory() {
+                    stack.push((self.iter_children(id, ""), path_bytes));
                 }
-                return Some((record, path_bytes));
+                return Some((key, inode, path_bytes));
             }
         })
     }
 
+    /// Iterates over the log group of each file that is `inode` or lies below it.
+    pub fn iter_groups(&self, inode: Inode) -> impl Iterator<Item = GroupId> {
+        let inodes = self.iter_subtree(inode.id).map(|(_, inode, _)| inode).chain([inode]);
+        inodes.filter_map(|inode| Some(inode.get_file()?.group))
+    }
+
+    /// Returns the entry by which [`Self::find_path`] names the inode `id`.
+    pub fn get_entry(&self, id: InodeId) -> Option<&EntryKey> {
+        self.inodes.get(&id)?.entry.as_ref()
+    }
+
     /// Adds an inode and its entry, without any other effect.
-    pub(crate) fn store_record(&mut self, record: Arc<InodeRecord>) {
-        if let Some(entry) = &record.entry {
-            self.index_entry(entry.clone(), &record.inode);
+    pub(crate) fn store_record(
+        &mut self,
+        InodeRecord { inode, entry, rename_revision }: InodeRecord,
+    ) {
+        if let Some(entry) = &entry {
+            self.index_entry(entry.clone(), inode.id);
         }
-        self.inodes.insert(record.inode.id, record);
+        self.inodes.insert(inode.id, Arc::new(StoredInode::new(inode, entry, rename_revision)));
+    }
+
+    /// Adds an entry of an inode that has another one, without any other effect.
+    pub(crate) fn store_further_entry(&mut self, id: InodeId, entry: EntryKey) {
+        self.index_entry(entry.clone(), id);
+        self.further_entries.insert((id, entry));
     }
 
     /// Describes a contradiction between restored inodes, which would make a later change panic.
     pub(crate) fn validate(&self) -> Result<(), String> {
         let root = self.inodes.get(&InodeId::ROOT);
-        if !root.is_some_and(|root| root.inode.is_directory() && root.entry.is_none()) {
+        if !root
+            .is_some_and(|root| root.to_inode(InodeId::ROOT).is_directory() && root.entry.is_none())
+        {
             return Err("the root directory is missing".into());
         }
-        let entry_count = self.iter_inodes().filter(|record| record.entry.is_some()).count();
-        let is_consistent = |(key, id): (&EntryKey, &InodeId)| self.get_entry(*id) == Some(key);
-        if entry_count != self.entries.len() || !self.entries.iter().all(is_consistent) {
-            return Err("two inodes have the same entry, or the same ID".into());
+        let mut entry_count = 0;
+        for InodeRecord { inode, entry, .. } in
+            self.iter_inodes().filter(|record| record.inode.id != InodeId::ROOT)
+        {
+            let (id, count) = (inode.id, self.iter_entries(inode.id).count());
+            let max_count = if entry.is_none() {
+                0
+            } else if inode.is_directory() {
+                1
+            } else {
+                count
+            };
+            if count != inode.link_count as usize || count > max_count {
+                return Err(format!(
+                    "inode {id} has {count} entries and the link count {}",
+                    inode.link_count
+                ));
+            }
+            if self.iter_entries(id).any(|entry| self.entries.get(entry) != Some(&id)) {
+                return Err(format!("an entry of inode {id} also names another one"));
+            }
+            entry_count += count;
+        }
+        if entry_count != self.entries.len() {
+            return Err("two inodes have the same ID, or an entry has no inode".into());
         }
         match entry_count - self.iter_subtree(InodeId::ROOT).count() {
             0 => Ok(()),
@@ -189,43 +262,25 @@ impl DirectoryTree {
         }
     }
 
-    pub(crate) fn get_entry(&self, id: InodeId) -> Option<&EntryKey> {
-        self.inodes.get(&id)?.entry.as_ref()
+    pub(crate) fn get_existing_inode(&self, id: InodeId) -> Inode {
+        self.inodes[&id].to_inode(id)
     }
 
-    fn index_entry(&mut self, entry: EntryKey, inode: &Inode) {
-        self.temporary_files.extend(inode.get_file().filter(|_| is_temporary_name(&entry.name)));
-        self.entries.insert(entry, inode.id);
-    }
-
-    fn resolve<'a>(&'a self, location: &'a Location) -> Result<Resolution<'a>> {
-        let mut record =
-            self.inodes.get(&location.base).ok_or_else(|| describe_missing_entry(location))?;
-        let mut rename_revision = record.rename_revision;
-        let mut names = location.path.components().peekable();
-        while let Some(name) = names.peek() {
-            if !record.inode.is_directory() {
-                let file_name = record.entry.as_ref().map_or("", |entry| &entry.name);
-                return Err(format_error!(NotADirectory, "{file_name:?} in {location} is a file"));
-            }
-            let Some(id) = self.entries.get(&EntryKey::new(record.inode.id, name)) else { break };
-            record = &self.inodes[id];
-            rename_revision = rename_revision.max(record.rename_revision);
-            names.next();
+    fn index_entry(&mut self, entry: EntryKey, id: InodeId) {
+        if is_temporary_name(&entry.name) {
+            self.temporary_entries.insert(entry.clone());
         }
-        Ok(Resolution { record, missing_names: names.collect(), rename_revision })
+        self.entries.insert(entry, id);
     }
 
     /// Returns the length of the absolute path of `resolution`, which is 0 for the root directory.
     fn measure_path(&self, resolution: &Resolution) -> usize {
-        let existing_names = self.iter_ancestry(resolution.record.entry.as_ref());
-        let names = existing_names.map(|entry| &*entry.name);
+        let names = self.iter_ancestry(resolution.entry).map(|entry| &*entry.name);
         names.chain(resolution.missing_names.iter().copied()).map(|name| 1 + name.len()).sum()
     }
 
     fn check_path_length(&self, resolution: &Resolution, location: &Location) -> Result<()> {
-        // `StorePath` limits the length of a path that starts at the root directory.
-        if location.base != InodeId::ROOT && !resolution.missing_names.is_empty() {
+        if !resolution.missing_names.is_empty() {
             let length = self.measure_path(resolution);
             require!(
                 length <= MAX_PATH_BYTES,

@@ -5,6 +5,7 @@
 //! inode. The leader answers with its latest revision, unless a request permits an older one.
 
 mod changes;
+mod details;
 mod events;
 
 use std::fmt;
@@ -13,6 +14,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 pub use self::changes::*;
+pub use self::details::*;
 pub use self::events::*;
 use crate::path::StorePath;
 use crate::{ByteRange, FileId, FileKey, GroupId, InodeId, Result, Version, define_methods};
@@ -26,6 +28,7 @@ define_methods! {
     205, Reader: FindPaths => Vec<Option<StorePath>>;
     206, Reader: WatchNamespace => WatchResult;
     229, Admin: ReleaseHolds => u64;
+    207, Reader: GetInodeDetails => (Inode, InodeDetails);
     219, Admin: RepeatDeletions => Option<FileId>;
 }
 
@@ -41,9 +44,36 @@ pub const WRITER_LOCK_RANGE: ByteRange = ByteRange { start: (1 << 63) + 1, end: 
 pub enum EntryKind {
     File(FileKey),
     Directory,
+    /// [`InodeDetails::link_target`] has `target_length` bytes.
+    SymbolicLink {
+        target_length: u16,
+    },
+    Special(SpecialKind),
 }
 
-/// The attributes of a file or directory. The log group of a file has its size and its content.
+/// An inode without content. The kernel of each machine implements it by itself.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SpecialKind {
+    Fifo,
+    Socket,
+    /// With its device number.
+    CharacterDevice(u32),
+    BlockDevice(u32),
+}
+
+impl EntryKind {
+    /// Returns the name by which the CLI, the gateway and the bindings report the kind.
+    pub fn get_name(self) -> &'static str {
+        match self {
+            Self::File(_) => "file",
+            Self::Directory => "directory",
+            Self::SymbolicLink { .. } => "link",
+            Self::Special(_) => "special",
+        }
+    }
+}
+
+/// The attributes of any kind of entry. The log group of a file has its size and its content.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Inode {
     pub id: InodeId,
@@ -59,8 +89,21 @@ pub struct Inode {
     pub changed_unix_ms: Option<u64>,
     /// The number of directory entries that name the inode. It is 0 for a removed file that is open.
     pub link_count: u32,
+    /// The number of the directories in this directory.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub subdirectory_count: u32,
+    /// The access time that [`AttributeChanges`] has set. No read changes it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub accessed_unix_ns: Option<i64>,
+    /// Whether [`InodeDetails::extended_attributes`] has an entry.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub has_extended_attributes: bool,
     /// The revision at which these attributes, or the entries of this directory, last changed.
     pub revision: u64,
+}
+
+fn is_default<T: Default + PartialEq>(value: &T) -> bool {
+    *value == T::default()
 }
 
 impl Inode {
@@ -74,6 +117,9 @@ impl Inode {
             modified: ModificationTime::from_unix_ms(unix_ms),
             changed_unix_ms: None,
             link_count: 0,
+            subdirectory_count: 0,
+            accessed_unix_ns: None,
+            has_extended_attributes: false,
             revision: 0,
         }
     }
@@ -86,10 +132,14 @@ impl Inode {
         self.kind == EntryKind::Directory
     }
 
+    pub fn is_symbolic_link(&self) -> bool {
+        matches!(self.kind, EntryKind::SymbolicLink { .. })
+    }
+
     pub fn get_file(&self) -> Option<FileKey> {
         match self.kind {
             EntryKind::File(file) => Some(file),
-            EntryKind::Directory => None,
+            _ => None,
         }
     }
 }
@@ -136,6 +186,22 @@ pub struct Location {
     pub base: InodeId,
     /// `/` names `base` itself.
     pub path: StorePath,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub links: LinkPolicy,
+}
+
+/// Which symbolic links in a path are followed. Only a relative link that stays in the store can be.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub enum LinkPolicy {
+    /// All of them, except that a change of an entry applies to a last link itself.
+    #[default]
+    Follow,
+    /// All but the last name.
+    FollowParents,
+    /// A link before the last name gives `NotADirectory`.
+    Never,
 }
 
 impl Location {
@@ -144,21 +210,27 @@ impl Location {
         StorePath::parse(path).map(Self::from)
     }
 
-    /// Fails if `name` is no valid path.
+    /// Names the entry itself, also if it is a symbolic link. Fails if `name` is no valid path.
     pub fn from_name(directory: InodeId, name: &str) -> Result<Self> {
-        Ok(Self { base: directory, path: StorePath::parse(&format!("/{name}"))? })
+        let path = StorePath::parse(&format!("/{name}"))?;
+        Ok(Self { base: directory, path, links: LinkPolicy::Never })
+    }
+
+    /// Returns the location of the last name itself, also if it is a symbolic link.
+    pub fn to_last_entry(&self) -> Self {
+        Self { links: self.links.max(LinkPolicy::FollowParents), ..self.clone() }
     }
 }
 
 impl From<StorePath> for Location {
     fn from(path: StorePath) -> Self {
-        Self { base: InodeId::ROOT, path }
+        Self { base: InodeId::ROOT, path, links: LinkPolicy::Follow }
     }
 }
 
 impl From<InodeId> for Location {
     fn from(base: InodeId) -> Self {
-        Self { base, path: StorePath::root() }
+        Self { base, path: StorePath::root(), links: LinkPolicy::Never }
     }
 }
 
@@ -175,14 +247,15 @@ impl fmt::Display for Location {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Lookup {
     pub location: Location,
-    /// Lets any replica that has reached this revision answer, also with an error.
+    /// Lets any replica that has reached this revision answer, also with an error, unless the path
+    /// has a symbolic link or an inode whose rename has been announced.
     pub min_revision: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ResolvedInode {
     pub inode: Inode,
-    /// The directory that contains the inode. The root directory and a removed file have none.
+    /// The directory of the entry that names the inode. The root directory and a removed file have none.
     pub parent: Option<InodeId>,
     /// The revision of the last rename of any inode on the path. See [`crate::log::RecordRename`].
     pub rename_revision: u64,

@@ -6,20 +6,24 @@
 use piecelog_namespace::InodeRecord;
 use piecelog_proto::cluster::ClusterMap;
 use piecelog_proto::digest::SetDigest;
+use piecelog_proto::namespace::InodeDetails;
 
 use crate::RootMachine;
 
-pub(crate) const DIGEST_VERSION: u32 = 1;
+pub(crate) const DIGEST_VERSION: u32 = 2;
 
 pub(crate) fn compute_digest(state: &RootMachine) -> u64 {
     let mut digest = SetDigest::default();
     let tree = &state.namespace.tree;
     digest.add_record("revision", tree.get_revision());
-    for InodeRecord { inode, entry, rename_revision } in tree.iter_inodes() {
-        let entry = entry.as_ref().map(|entry| (entry.directory, &*entry.name));
+    for InodeRecord { inode, rename_revision, .. } in tree.iter_inodes() {
+        let entries = tree.iter_entries(inode.id).map(|entry| (entry.directory, &*entry.name));
+        let InodeDetails { link_target, extended_attributes } = tree.get_details(inode.id);
         let owner = inode.owner.map(|owner| (owner.user_id, owner.group_id));
         let revisions = (inode.revision, rename_revision);
-        digest.add_record("inode", (inode.id, entry, inode.mode, owner, revisions));
+        digest
+            .add_record("inode", (inode.id, Vec::from_iter(entries), inode.mode, owner, revisions));
+        digest.add_record("details", (inode.id, link_target, extended_attributes));
     }
     add_map(&mut digest, &state.membership.map);
     digest.value()

@@ -163,6 +163,7 @@ impl RootService {
                 service.remove_untagged_backups(),
                 service.repeat_deletions_after_migration(replica),
                 service.record_renames(replica),
+                service.withdraw_announcements(replica),
                 service.remove_abandoned_files()
             );
         });

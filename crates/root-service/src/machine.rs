@@ -382,7 +382,11 @@ mod tests {
                 options,
                 leases: Vec::new(),
             };
-            let command = NamespaceCommand::Change { request: request.into(), unix_ms: 2 };
+            let command = NamespaceCommand::Change {
+                request: request.into(),
+                unix_ms: 2,
+                recorded_revisions: Default::default(),
+            };
             machine.apply(RootCommand::Namespace(command)).unwrap();
         }
         let (expected, chunks) = (machine.clone(), machine.create_snapshot());

@@ -3,11 +3,14 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use piecelog_namespace::{AppliedChange, ChangeProgress, Namespace, NamespaceCommand};
+use futures::future::OptionFuture;
+use piecelog_namespace::{
+    AppliedChange, ChangeProgress, Namespace, NamespaceCommand, RecordedRevisions,
+};
 use piecelog_proto::namespace::{
-    ChangeNamespace, DirectoryPage, FindPaths, GetResultCount, HoldFiles, Inode, ListDirectory,
-    Lookup, MAX_CHANGE_LEASES, MAX_FIND_FILES, MAX_HELD_FILES, MAX_PRECONDITIONS, NamespaceChange,
-    ResolvedInode, WatchNamespace, WatchResult,
+    ChangeNamespace, DirectoryPage, FindPaths, GetInodeDetails, GetResultCount, HoldFiles, Inode,
+    InodeDetails, ListDirectory, Lookup, MAX_CHANGE_LEASES, MAX_FIND_FILES, MAX_HELD_FILES,
+    MAX_PRECONDITIONS, ResolvedInode, WatchNamespace, WatchResult,
 };
 use piecelog_proto::path::StorePath;
 use piecelog_proto::publication::MAX_POLL_TIMEOUT;
@@ -25,9 +28,12 @@ impl RootService {
     pub(super) fn register_path_requests(self: &Arc<Self>, router: &mut Router) {
         self.add_revision_handler(router, Self::look_up);
         self.add_revision_handler(router, Self::list_directory);
+        self.add_revision_handler(router, Self::get_inode_details);
         self.add_revision_handler(router, Self::find_paths);
         self.add_revision_handler(router, Self::watch_namespace);
-        self.add_revision_handler(router, Self::change_namespace);
+        self.add_revision_handler(router, |service, request| async move {
+            service.change_namespace(request).await
+        });
         router.add_async_handler(self, Self::get_result_count);
         router.add_async_handler(self, Self::hold_files);
         router.add_async_handler(self, Self::repeat_deletions);
@@ -60,9 +66,11 @@ impl RootService {
         if let Some(min_revision) = min_revision {
             let replica = self.get_replica()?;
             require_migrated_state(&replica)?;
-            let tree = &replica.read_state().namespace.tree;
-            if tree.get_revision() >= min_revision {
-                return Ok(tree.look_up(&location)?);
+            let namespace = &replica.read_state().namespace;
+            if namespace.tree.get_revision() >= min_revision
+                && namespace.permits_stale_lookup(&location)
+            {
+                return Ok(namespace.tree.look_up(&location)?);
             }
         }
         // Only a hint from before the quorum check is known to precede the lookup.
@@ -83,6 +91,15 @@ impl RootService {
     ) -> Result<DirectoryPage, RpcError> {
         let tree = self.query_latest(|state| state.namespace.tree.clone()).await?;
         Ok(tree.list_directory(&request, self.options.max_page_length)?)
+    }
+
+    async fn get_inode_details(
+        self: Arc<Self>,
+        GetInodeDetails { location }: GetInodeDetails,
+    ) -> Result<(Inode, InodeDetails), RpcError> {
+        let tree = self.query_latest(|state| state.namespace.tree.clone()).await?;
+        let inode = tree.get_inode(&location)?;
+        Ok((inode, tree.get_details(inode.id)))
     }
 
     async fn find_paths(
@@ -120,8 +137,8 @@ impl RootService {
         Ok(self.get_leading_replica()?.read_state().namespace.results.get_total_count())
     }
 
-    async fn change_namespace(
-        self: Arc<Self>,
+    pub(super) async fn change_namespace(
+        &self,
         mut request: ChangeNamespace,
     ) -> Result<Inode, RpcError> {
         let leases = std::mem::take(&mut request.leases);
@@ -137,38 +154,43 @@ impl RootService {
         );
         // Once the request may have been logged, a failure to wait is not a refusal.
         let describe_interruption = |error: RpcError| RpcError::Interrupted(error.to_string());
+        let mut recorded = RecordedRevisions::new();
         let applied = loop {
             self.confirm_leases(&request, &leases).await?;
-            let file = match self.propose_change(request.clone()).await? {
+            match self.propose_change(request.clone(), std::mem::take(&mut recorded)).await? {
                 ChangeProgress::Applied(applied) => break applied,
-                ChangeProgress::Pending { file } => file,
-            };
-            let result = self.wait_for_result(&request, file).await;
-            if let Some(result) = result.map_err(describe_interruption)? {
-                break result?;
+                ChangeProgress::Pending { file } => {
+                    let result = self.wait_for_result(&request, file).await;
+                    if let Some(result) = result.map_err(describe_interruption)? {
+                        break result?;
+                    }
+                }
+                ChangeProgress::Announced { inode, other } => {
+                    let records =
+                        self.wait_for_announcement([inode].into_iter().chain(other).collect());
+                    let hint = OptionFuture::from(
+                        inode.get_file().map(|file| self.fetch_version_hint(file)),
+                    );
+                    recorded = tokio::join!(records, hint).0.map_err(describe_interruption)?;
+                }
             }
         };
-        if let NamespaceChange::Rename { .. } = request.change
-            && let Some(file) = applied.inode.get_file()
-        {
-            self.fetch_version_hint(file).await;
-        }
         if let Some(file) = applied.unlinked_file {
             // The file must have its backup name, or refuse the writes of open handles.
             let decision = self.wait_until(|namespace| !namespace.has_intent(file));
             decision.await.map_err(describe_interruption)?;
+            self.wait_for_rename_records([file.group]).await.map_err(describe_interruption)?;
         }
-        let records = self.wait_for_rename_records(&request.change, applied);
-        records.await.map_err(describe_interruption)?;
         Ok(applied.inode)
     }
 
     pub(super) async fn propose_change(
         &self,
         request: ChangeNamespace,
+        recorded_revisions: RecordedRevisions,
     ) -> Result<ChangeProgress, RpcError> {
-        let unix_ms = self.context.environment.get_unix_ms();
-        let command = NamespaceCommand::Change { request: Box::new(request), unix_ms };
+        let (request, unix_ms) = (Box::new(request), self.context.environment.get_unix_ms());
+        let command = NamespaceCommand::Change { request, unix_ms, recorded_revisions };
         match self.execute_command(RootCommand::Namespace(command)).await? {
             RootOutput::Progress(progress) => Ok(progress),
             output => unreachable!("a namespace change has the output {output:?}"),

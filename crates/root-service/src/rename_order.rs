@@ -5,20 +5,23 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use piecelog_namespace::AppliedChange;
+use piecelog_namespace::{NamespaceCommand, RecordedRevisions};
 use piecelog_proto::log::RecordRename;
-use piecelog_proto::namespace::NamespaceChange;
-use piecelog_proto::{GroupId, InodeId, RpcError};
+use piecelog_proto::namespace::Inode;
+use piecelog_proto::{GroupId, RpcError};
 use piecelog_raft::Replica;
 use tokio::time::timeout;
 
+use super::machine::RootCommand;
 use super::path_requests::INTENT_TIMEOUT;
 use super::{RootMachine, RootService};
 
 const RETRY_DELAY: Duration = Duration::from_millis(100);
+/// An announcement whose request has not completed is withdrawn after one to two of these.
+const ANNOUNCEMENT_TIMEOUT: Duration = INTENT_TIMEOUT.saturating_mul(2);
 
 /// The revision that each log group has confirmed to this leader.
-pub(super) type RecordedRenames = tokio::sync::watch::Sender<BTreeMap<GroupId, u64>>;
+pub(super) type RecordedRenames = tokio::sync::watch::Sender<RecordedRevisions>;
 
 impl RootService {
     /// Runs on the leader. One request for a group covers all renames up to its start.
@@ -57,41 +60,62 @@ impl RootService {
         Ok(())
     }
 
-    /// Waits until each log group in which `change` has moved or unlinked a file has recorded that.
+    /// Runs on the leader.
+    pub(super) async fn withdraw_announcements(&self, replica: &Replica<RootMachine>) {
+        loop {
+            let last_revision = replica.read_state().namespace.renames.find_last_announcement();
+            tokio::time::sleep(ANNOUNCEMENT_TIMEOUT).await;
+            if let Some(last_revision) = last_revision {
+                let command = NamespaceCommand::WithdrawAnnouncements { last_revision };
+                // The next iteration repeats a command that has failed.
+                let _ = replica.execute(RootCommand::Namespace(command)).await;
+            }
+        }
+    }
+
+    /// Waits until the log group of each file that is, or lies below, one of `inodes` has recorded its
+    /// last rename.
+    pub(super) async fn wait_for_announcement(
+        &self,
+        inodes: Vec<Inode>,
+    ) -> Result<RecordedRevisions, RpcError> {
+        let mut groups = BTreeSet::new();
+        for inode in inodes {
+            match inode.get_file() {
+                Some(file) => drop(groups.insert(file.group)),
+                None => groups.append(&mut self.find_groups(inode).await?),
+            }
+        }
+        self.wait_for_rename_records(groups).await
+    }
+
     pub(super) async fn wait_for_rename_records(
         &self,
-        change: &NamespaceChange,
-        AppliedChange { inode, unlinked_file }: AppliedChange,
-    ) -> Result<(), RpcError> {
-        let mut groups = BTreeSet::from_iter(unlinked_file.map(|file| file.group));
-        match (change, inode.get_file()) {
-            (NamespaceChange::Rename { .. }, Some(file)) => drop(groups.insert(file.group)),
-            (NamespaceChange::Rename { .. }, None) => groups = self.find_groups(inode.id).await?,
-            _ => {}
-        }
+        groups: impl IntoIterator<Item = GroupId>,
+    ) -> Result<RecordedRevisions, RpcError> {
         let revisions = self.read_namespace(|namespace| {
             let add_revision = |group| (group, namespace.renames.get_revision(group));
             Vec::from_iter(groups.into_iter().map(add_revision))
         })?;
         let mut recorded_renames = self.recorded_renames.subscribe();
-        for (group, revision) in revisions {
+        for &(group, revision) in &revisions {
             let record = recorded_renames.wait_for(|all| all.get(&group) >= Some(&revision));
             if timeout(INTENT_TIMEOUT, record).await.is_err() {
                 let message = format!("log group {group} has not recorded the rename");
                 return Err(RpcError::Interrupted(message));
             }
         }
-        Ok(())
+        Ok(revisions.into_iter().collect())
     }
 
     /// Returns the log groups of the files below `directory`. The scan ends once it has found all groups.
-    async fn find_groups(&self, directory: InodeId) -> Result<BTreeSet<GroupId>, RpcError> {
+    async fn find_groups(&self, directory: Inode) -> Result<BTreeSet<GroupId>, RpcError> {
         let tree = self.read_namespace(|namespace| namespace.tree.clone())?;
         let group_count = self.get_applied_map()?.list_log_groups().count();
         let scan_subtree = move || {
             let mut groups = BTreeSet::new();
-            for (record, _) in tree.iter_subtree(directory) {
-                groups.extend(record.inode.get_file().map(|file| file.group));
+            for group in tree.iter_groups(directory) {
+                groups.insert(group);
                 if groups.len() == group_count {
                     break;
                 }

@@ -70,6 +70,6 @@ impl RootService {
             options: Default::default(),
             leases: Vec::new(),
         };
-        self.propose_change(request).await.map(drop)
+        self.change_namespace(request).await.map(drop)
     }
 }

@@ -222,7 +222,7 @@ impl Inspector {
                 let path = format!("{directory}/{}", entry.name);
                 match entry.kind {
                     EntryKind::Directory => directories.push(path),
-                    EntryKind::File(_) => self.client.remove(&path).await?,
+                    _ => self.client.remove(&path).await?,
                 }
             }
         }

@@ -58,7 +58,11 @@ impl ListCommand {
 }
 
 fn format_name(entry: &PathStatus) -> String {
-    escape_control_characters(&entry.name) + if entry.is_directory() { "/" } else { "" }
+    let suffix = match &entry.link_target {
+        Some(target) => format!(" -> {target}"),
+        None => if entry.is_directory() { "/" } else { "" }.into(),
+    };
+    escape_control_characters(&format!("{}{suffix}", entry.name))
 }
 
 fn format_row(entry: &PathStatus) -> [String; 4] {

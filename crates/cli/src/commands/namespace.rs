@@ -1,4 +1,4 @@
-//! `create`, `mkdir`, `rm` and `mv`. They print nothing unless `--json` is given.
+//! `create`, `mkdir`, `ln`, `rm` and `mv`. They print nothing unless `--json` is given.
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
@@ -46,6 +46,29 @@ impl MakeDirectoryCommand {
 }
 
 #[derive(Args)]
+pub struct LinkCommand {
+    /// Absolute path of the file or, with --symbolic, the content of the link
+    target: String,
+    /// Absolute path of the new link; missing parent directories are created
+    path: String,
+    /// Create a symbolic link, whose target should be relative to its directory
+    #[arg(long, short)]
+    symbolic: bool,
+}
+
+impl LinkCommand {
+    pub async fn run(self, client: &Client, options: &GlobalOptions) -> Result<()> {
+        if self.symbolic {
+            client.create_symbolic_link(&self.target, &self.path).await?;
+        } else {
+            client.create_hard_link(&self.target, &self.path).await?;
+        }
+        options.print_change(&json!({ "path": self.path, "target": self.target }), "");
+        Ok(())
+    }
+}
+
+#[derive(Args)]
 pub struct RemoveCommand {
     /// File or directory
     path: String,
@@ -56,7 +79,7 @@ pub struct RemoveCommand {
 
 impl RemoveCommand {
     pub async fn run(self, client: &Client, options: &GlobalOptions) -> Result<()> {
-        if self.recursive && client.lookup(&self.path).await? == EntryKind::Directory {
+        if self.recursive && client.get_entry_kind(&self.path).await? == EntryKind::Directory {
             let directory = StorePath::parse(&self.path)?;
             ensure!(directory.as_str() != "/", "cannot remove the root directory");
             let removal = remove_entries(client, directory.as_str()).await;

@@ -117,6 +117,10 @@ impl Client {
 
     forward_methods! { Client:
         fn lookup(path: &str) -> EntryKind;
+        fn get_entry_kind(path: &str) -> EntryKind;
+        fn read_link(path: &str) -> String;
+        fn create_symbolic_link(target: &str, path: &str) -> ();
+        fn create_hard_link(source: &str, path: &str) -> ();
         fn stat(path: &str) -> FileStatus;
         fn stat_key(key: FileKey) -> FileStatus;
         fn list(path: &str) -> Vec<DirectoryEntry>;

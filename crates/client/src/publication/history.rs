@@ -86,7 +86,7 @@ impl File {
             version: source.version(),
             target: target.clone(),
         };
-        let inode = Client { session: self.session.clone() }.change_namespace(change).await?;
+        let inode = Client::from_session(self.session.clone()).change_namespace(change).await?;
         let key = get_file_key(&target, inode)?;
         self.session.observe_version(key, Version(1));
         Ok(Self::new(self.session.clone(), key, 0))

@@ -6,7 +6,7 @@ use fuser::asynchronous::{AttrResponse, RequestContext};
 use fuser::{Errno, FileHandle, INodeNo, SetAttr};
 use piecelog_client::EntryKind;
 use piecelog_proto::limits::MAX_FILE_BYTES;
-use piecelog_proto::namespace::Owner;
+use piecelog_proto::namespace::{AttributeChanges, Owner};
 
 use crate::caller::Caller;
 use crate::caller::helper_threads::is_own_thread;
@@ -14,6 +14,7 @@ use crate::dispatch::Dispatcher;
 use crate::error::{Result, convert_error};
 use crate::files::handles::OpenFile;
 use crate::kernel_cache::attributes::build_attributes;
+use crate::namespace::attribute_changes::TimeChanges;
 
 /// The kernel checks the attributes before each read of a pinned version. Only its link count changes.
 const SNAPSHOT_ATTRIBUTE_TTL: Duration = Duration::from_millis(250);
@@ -92,17 +93,24 @@ impl Dispatcher {
         })
         .filter(|&owner| owner != old_owner);
         if let Some(size) = changes.size {
+            self.namespace.clear_privileges(user_id, number).await?;
             let caller = self.kernel.identify_caller(thread_id, number);
             self.truncate_file(caller, user_id, number, handle, size).await?;
             self.kernel.cache.record_write(node.get_file_key()?, number, size).await;
         }
         let mode = changes.mode.map(|mode| mode.bits());
         // A truncation sets the time by itself.
-        let time = changes.mtime.filter(|_| changes.size.is_none());
-        if owner.is_some() || mode.is_some() || time.is_some() {
-            let node = self.namespace.store_attributes(user_id, number, owner, mode, time).await?;
+        let modified = changes.mtime.filter(|_| changes.size.is_none());
+        let times = TimeChanges { accessed: changes.atime, modified };
+        let sets_mode_or_times = mode.is_some() || times != TimeChanges::default();
+        // A request without any change is `chown(-1, -1)`, or precedes an allocation or a copy.
+        let clears_privileges =
+            changes.uid.or(changes.gid).is_some() || !sets_mode_or_times && changes.size.is_none();
+        if clears_privileges || sets_mode_or_times {
+            let changes = AttributeChanges { mode, owner, clears_privileges, ..Default::default() };
+            let node = self.namespace.store_attributes(user_id, number, changes, times).await?;
             // After a later `ESTALE`, the kernel would repeat the change on another directory.
-            if node.entry.kind == EntryKind::Directory {
+            if node.entry.get_file().is_none() {
                 let attributes = build_attributes(&node, Default::default());
                 return Ok(AttrResponse::new(Duration::ZERO, attributes));
             }

@@ -6,8 +6,9 @@ pub(crate) mod open;
 pub(crate) mod resumption;
 pub(crate) mod waiting;
 
-use std::ffi::OsStr;
+use std::ffi::{OsStr, OsString};
 use std::io;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Instant;
@@ -18,13 +19,13 @@ use fuser::asynchronous::{
     OpenResponse, ReadResponse, RequestContext, StatfsResponse, WriteData,
 };
 use fuser::{
-    CopyFileRangeFlags, Errno, FallocateFlags, FileHandle, FopenFlags, Forget, INodeNo, InitFlags,
-    KernelConfig, LockOwner, LockType, Mode, OpenAccMode, OpenFlags, Owner, RenameFlags,
-    SecurityContext, SetAttr, Whence, WriteFlags,
+    CopyFileRangeFlags, Errno, FallocateFlags, FileHandle, FileType, FopenFlags, Forget, INodeNo,
+    InitFlags, KernelConfig, LockOwner, LockType, Mode, OpenAccMode, OpenFlags, Owner, RenameFlags,
+    SecurityContext, SetAttr, Whence, WriteFlags, XattrFlags,
 };
 use piecelog_client::{ByteRange, Client};
 use piecelog_proto::log::locks::LockKind;
-use piecelog_proto::namespace::{self, ExpectedEntry};
+use piecelog_proto::namespace::{self, ExpectedEntry, NamespaceChange, SpecialKind};
 
 use crate::caller::helper_threads::is_own_thread;
 use crate::caller::system_call::MAX_REQUEST_BYTES;
@@ -38,6 +39,7 @@ use crate::kernel_cache::attributes::VersionStatus;
 use crate::locks::Locks;
 use crate::locks::requests::LockRequest;
 use crate::namespace::Namespace;
+use crate::namespace::entries::Creator;
 use crate::namespace::open_permissions::require_open_permission;
 
 const REQUIRED_CAPABILITIES: InitFlags = InitFlags::FUSE_POSIX_LOCKS
@@ -47,6 +49,9 @@ const REQUIRED_CAPABILITIES: InitFlags = InitFlags::FUSE_POSIX_LOCKS
     .union(InitFlags::FUSE_PARALLEL_DIROPS)
     // The kernel would otherwise clear a setuid bit by storing its cached mode.
     .union(InitFlags::FUSE_HANDLE_KILLPRIV)
+    .union(InitFlags::FUSE_POSIX_ACL)
+    // A default ACL replaces the umask.
+    .union(InitFlags::FUSE_DONT_MASK)
     .union(InitFlags::FUSE_MAX_PAGES);
 /// The most readahead and release requests that the kernel has outstanding.
 const MAX_BACKGROUND_REQUEST_COUNT: u16 = 256;
@@ -163,13 +168,112 @@ impl AsyncFilesystem for Dispatcher {
         parent: INodeNo,
         name: &OsStr,
         mode: Mode,
-        _umask: Mode,
-        creator: Owner,
+        umask: Mode,
+        owner: Owner,
         _: &[SecurityContext<'_>],
     ) -> Result<EntryResponse> {
-        let path = self.namespace.locate_child(parent, name)?;
-        let directory = self.kernel.get_node(parent)?;
-        self.namespace.create_directory(&directory, path, mode, creator).await
+        let build_change =
+            |location| NamespaceChange::CreateDirectory { location, exist_ok: false };
+        self.namespace
+            .create_entry(parent, name, Creator { owner, mode, umask }, build_change)
+            .await
+    }
+
+    async fn mknod(
+        &self,
+        _: &RequestContext,
+        parent: INodeNo,
+        name: &OsStr,
+        file_type: FileType,
+        mode: Mode,
+        umask: Mode,
+        device: u32,
+        owner: Owner,
+        _: &[SecurityContext<'_>],
+    ) -> Result<EntryResponse> {
+        let kind = match file_type {
+            FileType::NamedPipe => Some(SpecialKind::Fifo),
+            FileType::Socket => Some(SpecialKind::Socket),
+            FileType::CharDevice => Some(SpecialKind::CharacterDevice(device)),
+            FileType::BlockDevice => Some(SpecialKind::BlockDevice(device)),
+            FileType::RegularFile => None,
+            FileType::Directory | FileType::Symlink => return Err(Errno::EINVAL),
+        };
+        let build_change = |location| match kind {
+            Some(kind) => NamespaceChange::CreateSpecial { location, kind },
+            None => NamespaceChange::CreateFile { location, exist_ok: false },
+        };
+        self.namespace
+            .create_entry(parent, name, Creator { owner, mode, umask }, build_change)
+            .await
+    }
+
+    async fn symlink(
+        &self,
+        _: &RequestContext,
+        parent: INodeNo,
+        name: &OsStr,
+        target: &Path,
+        owner: Owner,
+        _: &[SecurityContext<'_>],
+    ) -> Result<EntryResponse> {
+        let target = target.to_str().ok_or(Errno::EILSEQ)?.to_owned();
+        let build_change = |location| NamespaceChange::CreateSymbolicLink { location, target };
+        let creator = Creator { owner, mode: Mode::empty(), umask: Mode::empty() };
+        self.namespace.create_entry(parent, name, creator, build_change).await
+    }
+
+    async fn readlink(&self, _: &RequestContext, number: INodeNo) -> Result<PathBuf> {
+        self.namespace.read_link(number).await
+    }
+
+    async fn link(
+        &self,
+        context: &RequestContext,
+        number: INodeNo,
+        parent: INodeNo,
+        name: &OsStr,
+    ) -> Result<EntryResponse> {
+        let target = self.namespace.locate_child(parent, name)?;
+        self.namespace.link_node(context.uid(), number, target).await
+    }
+
+    async fn getxattr(
+        &self,
+        context: &RequestContext,
+        number: INodeNo,
+        name: &OsStr,
+    ) -> Result<Vec<u8>> {
+        self.namespace.get_extended_attribute(context.pid(), number, name).await
+    }
+
+    async fn listxattr(&self, context: &RequestContext, number: INodeNo) -> Result<Vec<OsString>> {
+        self.namespace.list_extended_attributes(context.uid(), number).await
+    }
+
+    async fn setxattr(
+        &self,
+        context: &RequestContext,
+        number: INodeNo,
+        name: &OsStr,
+        value: &[u8],
+        flags: XattrFlags,
+        clears_setgid: bool,
+    ) -> Result<()> {
+        let (user_id, value) = (context.uid(), Some(value));
+        self.namespace
+            .set_extended_attribute(user_id, number, name, value, flags, clears_setgid)
+            .await
+    }
+
+    async fn removexattr(
+        &self,
+        context: &RequestContext,
+        number: INodeNo,
+        name: &OsStr,
+    ) -> Result<()> {
+        let flags = XattrFlags::empty();
+        self.namespace.set_extended_attribute(context.uid(), number, name, None, flags, false).await
     }
 
     async fn create(
@@ -178,7 +282,7 @@ impl AsyncFilesystem for Dispatcher {
         parent: INodeNo,
         name: &OsStr,
         mode: Mode,
-        _umask: Mode,
+        umask: Mode,
         flags: OpenFlags,
         _kill_suid_gid: bool,
         creator: Owner,
@@ -194,8 +298,10 @@ impl AsyncFilesystem for Dispatcher {
             let (path, mut flags) = (self.namespace.locate_child(parent, name)?, flags);
             self.namespace.link_backup(context.pid(), context.uid(), &path).await?;
             let directory = self.kernel.get_node(parent)?;
-            let (mut node, is_new) =
-                self.namespace.create_file(&directory, path, mode, creator, exist_ok).await?;
+            let (mut node, is_new) = self
+                .namespace
+                .create_file(&directory, path, Creator { owner: creator, mode, umask }, exist_ok)
+                .await?;
             if is_new {
                 // Others may have written to the file since its creation.
                 flags.0 &= !libc::O_TRUNC;
@@ -373,6 +479,7 @@ impl AsyncFilesystem for Dispatcher {
     ) -> Result<u32> {
         let convert_refusal = |error| convert_resent_refusal(context, error);
         let open_file = self.files.opens.get_item(handle).map_err(convert_refusal)?;
+        self.namespace.clear_privileges(context.uid(), number).await?;
         let (length, is_append) = (data.len() as u32, flags.0 & libc::O_APPEND != 0);
         let bind_file = || self.locks.bind_change(context.uid(), &open_file.file);
         let part = WritePart {

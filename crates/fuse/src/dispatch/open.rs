@@ -8,6 +8,7 @@ use crate::error::Result;
 use crate::files::handles::RELEASE_DELAY;
 use crate::files::open::NewOpen;
 use crate::kernel_cache::nodes::Node;
+use crate::namespace::attribute_changes::TimeChanges;
 
 impl Dispatcher {
     /// Opens the node `number`, which the kernel has looked up.
@@ -33,12 +34,19 @@ impl Dispatcher {
             && node.reported_status.is_some_and(|status| status.size == 0)
         {
             // The truncation creates no version, but `: > stamp` must still set the time.
-            let time = Some(TimeOrNow::Now);
-            match self.namespace.store_attributes(context.uid(), number, None, None, time).await {
+            let times = TimeChanges { accessed: None, modified: Some(TimeOrNow::Now) };
+            match self
+                .namespace
+                .store_attributes(context.uid(), number, Default::default(), times)
+                .await
+            {
                 // Another machine has moved the file, and a reopen has no path to resolve again.
                 Err(Errno::ESTALE) if node.is_pinned.is_some() => {}
                 result => drop(result?),
             }
+        }
+        if flags.0 & libc::O_TRUNC != 0 && node.selector.is_none() {
+            self.namespace.clear_privileges(context.uid(), number).await?;
         }
         let result = self.open_node(context, &mut node, flags).await;
         let result = result.map_err(|error| self.namespace.request_new_lookup(&node, error));

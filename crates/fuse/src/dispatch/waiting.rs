@@ -4,9 +4,10 @@
 //! signal ends the wait: programs do not expect `EINTR` from a regular file. The request is then
 //! dropped, so that it cannot overwrite the data of a restarted job when the outage ends.
 
-use std::ffi::OsStr;
+use std::ffi::{OsStr, OsString};
 use std::future::ready;
 use std::io;
+use std::path::{Path, PathBuf};
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
@@ -17,9 +18,9 @@ use fuser::asynchronous::{
     OpenResponse, ReadResponse, RequestContext, StatfsResponse, WriteData,
 };
 use fuser::{
-    CopyFileRangeFlags, Errno, FallocateFlags, FileHandle, Forget, INodeNo, KernelConfig,
+    CopyFileRangeFlags, Errno, FallocateFlags, FileHandle, FileType, Forget, INodeNo, KernelConfig,
     LockOwner, LockType, Mode, OpenFlags, Owner, RenameFlags, SecurityContext, SetAttr, Whence,
-    WriteFlags,
+    WriteFlags, XattrFlags,
 };
 use futures::FutureExt;
 use tokio::sync::{RwLock, SetOnce};
@@ -159,6 +160,22 @@ impl AsyncFilesystem for WaitingDispatcher {
             parent: INodeNo, name: &OsStr, mode: Mode, umask: Mode, creator: Owner,
             labels: &[SecurityContext<'_>]
         ) -> EntryResponse, if check_change;
+        fn mknod(
+            parent: INodeNo, name: &OsStr, file_type: FileType, mode: Mode, umask: Mode, device: u32,
+            creator: Owner, labels: &[SecurityContext<'_>]
+        ) -> EntryResponse, if check_change;
+        fn symlink(
+            parent: INodeNo, name: &OsStr, target: &Path, creator: Owner,
+            labels: &[SecurityContext<'_>]
+        ) -> EntryResponse, if check_change;
+        fn readlink(number: INodeNo) -> PathBuf;
+        fn link(number: INodeNo, parent: INodeNo, name: &OsStr) -> EntryResponse, if check_change;
+        fn getxattr(number: INodeNo, name: &OsStr) -> Vec<u8>;
+        fn listxattr(number: INodeNo) -> Vec<OsString>;
+        fn setxattr(
+            number: INodeNo, name: &OsStr, value: &[u8], flags: XattrFlags, clears_setgid: bool
+        ) -> (), if check_change;
+        fn removexattr(number: INodeNo, name: &OsStr) -> (), if check_change;
         fn create(
             parent: INodeNo, name: &OsStr, mode: Mode, umask: Mode, flags: OpenFlags,
             kill_suid_gid: bool, creator: Owner, labels: &[SecurityContext<'_>]

@@ -4,7 +4,7 @@ use std::time::{Duration, SystemTime};
 
 use fuser::{FileAttr, FileType};
 use piecelog_client::{EntryKind, FileStatus, Version, VersionSelector};
-use piecelog_proto::namespace::{ModificationTime, Owner};
+use piecelog_proto::namespace::{ModificationTime, Owner, SpecialKind};
 use rustix::process::{getgid, getuid};
 use serde::{Deserialize, Serialize};
 
@@ -37,7 +37,15 @@ impl From<FileStatus> for VersionStatus {
 }
 
 pub(crate) fn get_file_type(kind: EntryKind) -> FileType {
-    if kind == EntryKind::Directory { FileType::Directory } else { FileType::RegularFile }
+    match kind {
+        EntryKind::File(_) => FileType::RegularFile,
+        EntryKind::Directory => FileType::Directory,
+        EntryKind::SymbolicLink { .. } => FileType::Symlink,
+        EntryKind::Special(SpecialKind::Fifo) => FileType::NamedPipe,
+        EntryKind::Special(SpecialKind::Socket) => FileType::Socket,
+        EntryKind::Special(SpecialKind::CharacterDevice(_)) => FileType::CharDevice,
+        EntryKind::Special(SpecialKind::BlockDevice(_)) => FileType::BlockDevice,
+    }
 }
 
 pub(crate) fn build_attributes(node: &Node, status: VersionStatus) -> FileAttr {
@@ -45,7 +53,7 @@ pub(crate) fn build_attributes(node: &Node, status: VersionStatus) -> FileAttr {
     let modified = node.entry.modified;
     let changed_unix_ms = match node.entry.kind {
         EntryKind::File(_) => node.entry.changed_unix_ms.max(Some(status.commit_unix_ms)),
-        EntryKind::Directory => node.entry.changed_unix_ms,
+        _ => node.entry.changed_unix_ms,
     };
     let changed = changed_unix_ms.map_or(modified, ModificationTime::from_unix_ms);
     let time = convert_from_unix_ns(match node.selector {
@@ -55,20 +63,31 @@ pub(crate) fn build_attributes(node: &Node, status: VersionStatus) -> FileAttr {
         _ => ModificationTime::from_unix_ms(status.commit_unix_ms).unix_ns,
     });
     let owner = node.get_owner();
+    let (mut size, mut nlink, mut rdev) = (status.size, node.entry.link_count, 0);
+    match node.entry.kind {
+        EntryKind::Directory if nlink > 0 => {
+            nlink = node.entry.subdirectory_count.saturating_add(2)
+        }
+        EntryKind::SymbolicLink { target_length } => size = target_length.into(),
+        EntryKind::Special(
+            SpecialKind::CharacterDevice(number) | SpecialKind::BlockDevice(number),
+        ) => rdev = number,
+        _ => {}
+    }
     FileAttr {
         ino,
-        size: status.size,
+        size,
         blocks: status.size.div_ceil(512),
-        atime: time,
+        atime: node.entry.accessed_unix_ns.map_or(time, convert_from_unix_ns),
         mtime: time,
         ctime: convert_from_unix_ns(changed.unix_ns),
         crtime: time,
         kind,
         perm: node.entry.mode,
-        nlink: node.entry.link_count,
+        nlink,
         uid: owner.user_id,
         gid: owner.group_id,
-        rdev: 0,
+        rdev,
         blksize: PREFERRED_IO_BYTES,
         flags: 0,
     }

@@ -15,22 +15,23 @@ use crate::kernel_cache::nodes::Node;
 
 /// The two highest bits tell the kinds of numbers apart. They are 0 in that of a file.
 const VERSION_PREFIX: u64 = 1 << 62;
-const DIRECTORY_PREFIX: u64 = 2 << 62;
+const OTHER_KIND_PREFIX: u64 = 2 << 62;
 const PRIVATE_PREFIX: u64 = 3 << 62;
 
 pub(crate) fn get_file_number(key: FileKey) -> INodeNo {
     INodeNo(key.id.0 + 1)
 }
 
-pub(crate) fn get_directory_number(directory: InodeId) -> INodeNo {
-    INodeNo(DIRECTORY_PREFIX | directory.0)
+/// Returns the number of an inode of any other kind than a file.
+pub(crate) fn get_other_number(id: InodeId) -> INodeNo {
+    INodeNo(OTHER_KIND_PREFIX | id.0)
 }
 
 impl Node {
     /// Returns the `st_ino` of the node while it shows `version`.
     pub(crate) fn compute_inode_number(&self, version: Version) -> INodeNo {
         let EntryKind::File(key) = self.entry.kind else {
-            return get_directory_number(self.entry.id);
+            return get_other_number(self.entry.id);
         };
         let hasher = BuildHasherDefault::<DefaultHasher>::new();
         let hash = match (&self.selector, self.find_first_open()) {

@@ -1,4 +1,4 @@
-//! The nodes by which the kernel refers to files and directories.
+//! The nodes by which the kernel refers to files and shared_nodes.
 //!
 //! The kernel keeps one page cache, one size and one write lock per node. Every lookup of a file
 //! therefore creates a new node, so that each open has its own: readers of different versions never
@@ -8,12 +8,13 @@ use std::any::Any;
 use std::sync::{Arc, Weak};
 
 use fuser::{Errno, INodeNo};
-use piecelog_client::{EntryKey, FileKey, Inode, InodeId, VersionSelector};
+use piecelog_client::{EntryKey, EntryKind, FileKey, Inode, InodeId, VersionSelector};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use crate::error::Result;
 use crate::kernel_cache::attributes::VersionStatus;
+use crate::kernel_cache::inode_numbers::get_other_number;
 use crate::saved_state::{SavedState, StateKey};
 
 /// What this layer needs of an open file.
@@ -109,10 +110,11 @@ impl Node {
 pub(crate) struct NodeTable {
     /// Each node, and the number of its lookups that the kernel has not forgotten.
     nodes: FxHashMap<INodeNo, (Node, u64)>,
-    /// The kernel allows only one node per directory.
-    directories: FxHashMap<InodeId, INodeNo>,
+    /// The node of each inode that is no file. The kernel allows only one per directory, and connects
+    /// the users of a FIFO or a socket through their node.
+    shared_nodes: FxHashMap<InodeId, INodeNo>,
     last_number: u64,
-    /// Has the directories, which a process can use without a lookup as its working directory.
+    /// Has the shared nodes, which a process can use without a lookup, such as its working directory.
     saved: Arc<SavedState>,
 }
 
@@ -120,7 +122,7 @@ impl NodeTable {
     pub(crate) fn new(saved: Arc<SavedState>) -> Self {
         let mut table = Self {
             nodes: FxHashMap::default(),
-            directories: FxHashMap::default(),
+            shared_nodes: FxHashMap::default(),
             last_number: 0,
             saved,
         };
@@ -139,8 +141,8 @@ impl NodeTable {
     /// Adds a node of a killed mount, unless it is present. The number of its lookups is unknown, so it
     /// is never removed.
     pub(crate) fn restore_node(&mut self, number: INodeNo, node: Node) -> &mut Node {
-        if node.entry.is_directory() {
-            self.directories.insert(node.entry.id, number);
+        if node.entry.get_file().is_none() {
+            self.shared_nodes.insert(node.entry.id, number);
         }
         &mut self.nodes.entry(number).or_insert((node, u64::MAX / 2)).0
     }
@@ -152,16 +154,21 @@ impl NodeTable {
     pub(crate) fn add_lookup(&mut self, node: Node) -> INodeNo {
         self.last_number += 1;
         let mut number = INodeNo(self.last_number);
-        if node.entry.is_directory() {
-            number = *self.directories.entry(node.entry.id).or_insert_with(|| {
+        if let EntryKind::Special(_) = node.entry.kind {
+            // The kernel finds a socket by the `ino` of its last response, which is the node in an entry.
+            number = get_other_number(node.entry.id);
+        }
+        if node.entry.get_file().is_none() {
+            number = *self.shared_nodes.entry(node.entry.id).or_insert_with(|| {
                 self.saved.save_value(StateKey::Directory { number: number.0 }, &node);
                 number
             });
         }
-        let key = node.key.clone();
+        let (key, inode) = (node.key.clone(), node.entry);
         let (known, lookup_count) = self.nodes.entry(number).or_insert((node, 0));
         // Another machine may have renamed the directory.
         known.key = key;
+        known.record_inode(inode);
         *lookup_count += 1;
         number
     }
@@ -176,13 +183,19 @@ impl NodeTable {
         let Some((node, lookup_count)) = self.nodes.get_mut(&number) else { return };
         *lookup_count -= count;
         if *lookup_count == 0 {
-            if node.entry.is_directory() {
-                self.directories.remove(&node.entry.id);
+            if node.entry.get_file().is_none() {
+                self.shared_nodes.remove(&node.entry.id);
                 let key = StateKey::Directory { number: number.0 };
                 self.saved.remove_values(key..=key);
             }
             self.nodes.remove(&number);
         }
+    }
+
+    /// Returns the inode of the newest node that the kernel knows by `key`.
+    pub(crate) fn find_inode(&self, key: &EntryKey) -> Option<InodeId> {
+        let nodes = self.nodes.values().map(|(node, _)| node).filter(|node| node.key == *key);
+        nodes.max_by_key(|node| node.entry.revision).map(|node| node.entry.id)
     }
 
     pub(crate) fn record_rename(&mut self, id: InodeId, target: &EntryKey) {

@@ -1,25 +1,35 @@
-//! Stores the owner, the mode and the modification time of an inode.
+//! Stores the owner, the mode and the times of an inode.
 
 use std::time::SystemTime;
 
 use fuser::{Errno, INodeNo, TimeOrNow};
-use piecelog_proto::namespace::{Inode, ModificationTime, NamespaceChange, Owner};
+use piecelog_proto::namespace::{AttributeChanges, Inode, ModificationTime, NamespaceChange};
 
 use crate::error::Result;
 use crate::files::handles::OpenFile;
+use crate::kernel_cache::attributes::build_attributes;
 use crate::kernel_cache::nodes::Node;
 use crate::locks::change_checks::confirm_fence;
 use crate::namespace::Namespace;
 
+const SETUID_BIT: u16 = libc::S_ISUID as u16;
+const EXECUTABLE_SETGID_BITS: u16 = (libc::S_ISGID | libc::S_IXGRP) as u16;
+
+/// The times to set.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub(crate) struct TimeChanges {
+    pub(crate) accessed: Option<TimeOrNow>,
+    pub(crate) modified: Option<TimeOrNow>,
+}
+
 impl Namespace {
-    /// Stores the attributes that are not `None`, and returns the updated node `number`.
+    /// Stores `changes` and `times`, and returns the updated node `number`.
     pub(crate) async fn store_attributes(
         &self,
         user_id: Option<u32>,
         number: INodeNo,
-        owner: Option<Owner>,
-        mode: Option<u16>,
-        time: Option<TimeOrNow>,
+        changes: AttributeChanges,
+        times: TimeChanges,
     ) -> Result<Node> {
         let node = self.kernel.get_node(number)?;
         // The kernel has authorized the caller from its cached owner, which may precede a `chown`.
@@ -29,31 +39,55 @@ impl Namespace {
         {
             return Err(Errno::ESTALE);
         }
-        let inode = self.send_attributes(user_id, &node, owner, mode, time).await;
+        let inode = self.send_attributes(user_id, &node, changes, times).await;
         let inode = inode.map_err(|error| self.request_new_lookup(&node, error))?;
         self.kernel.nodes.lock().get_node(number)?.record_inode(inode);
         Ok(Node { entry: inode, ..node })
+    }
+
+    /// Must precede each change of the content of the node `number`. It clears the setuid and setgid
+    /// bits of the last known mode, unless the caller is root.
+    pub(crate) async fn clear_privileges(
+        &self,
+        user_id: Option<u32>,
+        number: INodeNo,
+    ) -> Result<()> {
+        let mode = self.kernel.nodes.lock().get_node(number)?.entry.mode;
+        let has_privileges =
+            mode & SETUID_BIT != 0 || mode & EXECUTABLE_SETGID_BITS == EXECUTABLE_SETGID_BITS;
+        if has_privileges && user_id != Some(0) {
+            let changes = AttributeChanges { clears_privileges: true, ..Default::default() };
+            let node = self.kernel.get_node(number)?;
+            let inode = self.send_attributes(user_id, &node, changes, Default::default()).await?;
+            self.kernel.nodes.lock().get_node(number)?.record_inode(inode);
+        }
+        Ok(())
     }
 
     async fn send_attributes(
         &self,
         user_id: Option<u32>,
         node: &Node,
-        owner: Option<Owner>,
-        mode: Option<u16>,
-        time: Option<TimeOrNow>,
+        mut changes: AttributeChanges,
+        mut times: TimeChanges,
     ) -> Result<Inode> {
         let locks = self.locks.table.list_change_locks(user_id, node.entry.get_file().as_slice());
         if let Some(open_file) = OpenFile::from_node(node).filter(|file| !file.is_snapshot()) {
             confirm_fence(&open_file.file).await?;
         }
-        let mut modified = None;
-        if let Some(time) = time {
-            let version = self.files.fetch_status(node).await?.version;
-            modified = Some(ModificationTime { unix_ns: convert_to_unix_ns(time)?, version });
+        if let Some(time) = times.modified {
+            let status = self.files.fetch_status(node).await?;
+            let (unix_ns, version) = (convert_to_unix_ns(time)?, status.version);
+            changes.modified = Some(ModificationTime { unix_ns, version });
+            // An access time that was never set follows the modification time, but not this change.
+            if node.entry.accessed_unix_ns.is_none() && matches!(time, TimeOrNow::SpecificTime(_)) {
+                times
+                    .accessed
+                    .get_or_insert(TimeOrNow::SpecificTime(build_attributes(node, status).atime));
+            }
         }
-        let location = node.entry.id.into();
-        let change = NamespaceChange::SetAttributes { location, mode, modified, owner };
+        changes.accessed_unix_ns = times.accessed.map(convert_to_unix_ns).transpose()?;
+        let change = NamespaceChange::SetAttributes { location: node.entry.id.into(), changes };
         self.apply_change(change, Default::default(), &locks).await
     }
 }

@@ -10,7 +10,7 @@ use piecelog_client::{
 };
 use piecelog_proto::limits::MAX_NAME_BYTES;
 use piecelog_proto::namespace::{
-    ChangeOptions, ExpectedEntry, NamespaceChange, Owner, Precondition,
+    ChangeOptions, ExpectedEntry, MAX_LINK_COUNT, NamespaceChange, Owner, Precondition,
 };
 
 use crate::error::{Result, convert_error, convert_namespace_error};
@@ -91,19 +91,48 @@ impl Namespace {
         result.map_err(convert_namespace_error)
     }
 
-    pub(crate) async fn create_directory(
+    /// Creates any kind of entry with the result of `build_change`, and opens nothing.
+    pub(crate) async fn create_entry(
         &self,
-        directory: &Node,
-        ChildEntry { key, location }: ChildEntry,
-        mode: Mode,
-        creator: fuser::Owner,
+        parent: INodeNo,
+        name: &OsStr,
+        creator: Creator,
+        build_change: impl FnOnce(Location) -> NamespaceChange,
     ) -> Result<EntryResponse> {
-        let mode = mode.bits() | directory.entry.mode & SETGID_BIT;
-        let change = NamespaceChange::CreateDirectory { location, exist_ok: false };
-        let options = build_creation_options(directory, mode, creator);
-        let locks = self.locks.table.list_change_locks(Some(creator.uid), &[]);
+        let ChildEntry { key, location } = self.locate_child(parent, name)?;
+        let (directory, change) = (self.kernel.get_node(parent)?, build_change(location));
+        let mut options = creator.build_options(&directory);
+        if let (NamespaceChange::CreateDirectory { .. }, Some(mode)) =
+            (&change, &mut options.creation_mode)
+        {
+            *mode |= directory.entry.mode & SETGID_BIT;
+        }
+        let locks = self.locks.table.list_change_locks(Some(creator.owner.uid), &[]);
         let node = Node::new(key, self.apply_change(change, options, &locks).await?);
         Ok(self.register_node(node, VersionStatus::default()).1)
+    }
+
+    /// Gives the inode of the node `number` the further entry `target`.
+    pub(crate) async fn link_node(
+        &self,
+        user_id: Option<u32>,
+        number: INodeNo,
+        ChildEntry { key, location: target }: ChildEntry,
+    ) -> Result<EntryResponse> {
+        let source = self.kernel.get_node(number)?;
+        if source.selector.is_some() {
+            return Err(Errno::EPERM);
+        }
+        if source.entry.link_count >= MAX_LINK_COUNT {
+            return Err(Errno::EMLINK);
+        }
+        let locks = self.locks.table.list_change_locks(user_id, source.entry.get_file().as_slice());
+        let change = NamespaceChange::Link { source: source.entry.id.into(), target };
+        let inode = self.apply_change(change, Default::default(), &locks).await;
+        let node = Node::new(key, inode.map_err(|error| self.request_new_lookup(&source, error))?);
+        self.files.invalidate_attributes(|other| other.entry.id == node.entry.id);
+        // The kernel fetches the size again before it uses it.
+        Ok(self.register_node(node, source.reported_status.unwrap_or_default()).1)
     }
 
     /// Returns the node, and whether this call has created its file.
@@ -111,14 +140,13 @@ impl Namespace {
         &self,
         directory: &Node,
         child: ChildEntry,
-        mode: Mode,
-        creator: fuser::Owner,
+        creator: Creator,
         exist_ok: bool,
     ) -> Result<(Node, bool)> {
         let change =
             NamespaceChange::CreateFile { location: child.location.clone(), exist_ok: false };
-        let options = build_creation_options(directory, mode.bits(), creator);
-        let locks = self.locks.table.list_change_locks(Some(creator.uid), &[]);
+        let options = creator.build_options(directory);
+        let locks = self.locks.table.list_change_locks(Some(creator.owner.uid), &[]);
         loop {
             match self.apply_change(change.clone(), options.clone(), &locks).await {
                 Err(Errno::EEXIST) if exist_ok => {}
@@ -126,6 +154,10 @@ impl Namespace {
             }
             let node = match self.find_node(&child).await {
                 Err(Errno::ENOENT) | Ok(Node { selector: Some(_), .. }) => continue,
+                // The kernel repeats the open, and then follows a link or opens a FIFO by itself.
+                Ok(node) if node.entry.get_file().is_none() && !node.entry.is_directory() => {
+                    return Err(Errno::ESTALE);
+                }
                 node => node?,
             };
             return Ok((node, false));
@@ -154,22 +186,28 @@ impl Namespace {
         target: ChildEntry,
         flags: RenameFlags,
     ) -> Result<()> {
-        if !RenameFlags::RENAME_NOREPLACE.contains(flags) {
+        let is_exchange = flags == RenameFlags::RENAME_EXCHANGE;
+        if !is_exchange && !RenameFlags::RENAME_NOREPLACE.contains(flags) {
             return Err(Errno::EINVAL);
         }
         let locks = self
             .locks
             .prepare_name_change(user_id, Some(&source.location), &target.location)
             .await?;
-        let change = NamespaceChange::Rename {
-            source: source.location,
-            target: target.location,
-            replace: flags.is_empty(),
+        let (keys, source, target) = ([source.key, target.key], source.location, target.location);
+        let change = match is_exchange {
+            true => NamespaceChange::Exchange { source, target },
+            false => NamespaceChange::Rename { source, target, replace: flags.is_empty() },
         };
         let inode = self.apply_change(change, Default::default(), &locks).await?;
-        self.files.invalidate_attributes(|node| node.key == target.key);
-        self.directory_lookups.record_rename(inode.id, &target.key);
-        self.kernel.nodes.lock().record_rename(inode.id, &target.key);
+        self.files.invalidate_attributes(|node| node.key == keys[1]);
+        let exchanged_id = self.kernel.nodes.lock().find_inode(&keys[1]).filter(|_| is_exchange);
+        for (id, key) in [(exchanged_id, &keys[0]), (Some(inode.id), &keys[1])] {
+            if let Some(id) = id {
+                self.directory_lookups.record_rename(id, key);
+                self.kernel.nodes.lock().record_rename(id, key);
+            }
+        }
         Ok(())
     }
 
@@ -189,16 +227,30 @@ impl Namespace {
             Node::new(EntryKey::new(key.directory, name), self.look_up(&location).await?.inode);
         match node.entry.kind {
             EntryKind::File(_) => Ok(Node { selector, ..node }),
-            EntryKind::Directory => Err(Errno::ENOENT),
+            _ => Err(Errno::ENOENT),
         }
     }
 }
 
-/// Returns the mode and the owner to store for an inode that `creator` adds to the directory `parent`.
-fn build_creation_options(parent: &Node, mode: u16, creator: fuser::Owner) -> ChangeOptions {
-    let inherits_group = parent.entry.mode & SETGID_BIT != 0;
-    let group_id = if inherits_group { parent.get_owner().group_id } else { creator.gid };
-    let owner = Owner { user_id: creator.uid, group_id };
-    let creation_owner = (owner != get_default_owner()).then_some(owner);
-    ChangeOptions { creation_mode: Some(mode), creation_owner, ..Default::default() }
+/// What the kernel states about the caller that creates an entry.
+#[derive(Clone, Copy)]
+pub(crate) struct Creator {
+    pub(crate) owner: fuser::Owner,
+    pub(crate) mode: Mode,
+    pub(crate) umask: Mode,
+}
+
+impl Creator {
+    /// Returns the mode and the owner to store for a new inode in the directory `parent`.
+    fn build_options(self, parent: &Node) -> ChangeOptions {
+        let inherits_group = parent.entry.mode & SETGID_BIT != 0;
+        let group_id = if inherits_group { parent.get_owner().group_id } else { self.owner.gid };
+        let owner = Owner { user_id: self.owner.uid, group_id };
+        ChangeOptions {
+            creation_mode: Some(self.mode.bits()),
+            creation_umask: self.umask.bits(),
+            creation_owner: (owner != get_default_owner()).then_some(owner),
+            ..Default::default()
+        }
+    }
 }

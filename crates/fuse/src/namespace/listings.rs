@@ -5,7 +5,7 @@ use piecelog_client::{EntryKind, Inode};
 
 use crate::error::{Result, convert_error};
 use crate::kernel_cache::attributes::get_file_type;
-use crate::kernel_cache::inode_numbers::{get_directory_number, get_file_number};
+use crate::kernel_cache::inode_numbers::{get_file_number, get_other_number};
 use crate::namespace::Namespace;
 
 /// The entries of a directory at the time of the last read from its start.
@@ -16,11 +16,11 @@ impl Namespace {
         let id = self.kernel.get_node(number)?.entry.id;
         let listing = self.client.list_inodes(&id.into()).await.map_err(convert_error)?;
         let directories = [(".", id), ("..", listing.directory.parent.unwrap_or(id))]
-            .map(|(name, id)| (name.to_owned(), get_directory_number(id), FileType::Directory));
+            .map(|(name, id)| (name.to_owned(), get_other_number(id), FileType::Directory));
         let describe_entry = |(name, inode): (String, Inode)| {
             let number = match inode.kind {
                 EntryKind::File(key) => get_file_number(key),
-                EntryKind::Directory => get_directory_number(inode.id),
+                _ => get_other_number(inode.id),
             };
             (name, number, get_file_type(inode.kind))
         };

@@ -3,6 +3,7 @@
 pub(crate) mod attribute_changes;
 pub(crate) mod directory_lookups;
 pub(crate) mod entries;
+pub(crate) mod inode_details;
 pub(crate) mod inode_lookups;
 pub(crate) mod listings;
 pub(crate) mod lookup_retries;

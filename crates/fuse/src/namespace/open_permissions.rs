@@ -28,6 +28,10 @@ pub(crate) fn require_open_permission(
     {
         return Err(Errno::EACCES);
     }
+    if file.entry.has_extended_attributes {
+        // Only the kernel evaluates an ACL.
+        return Err(Errno::ESTALE);
+    }
     let required_bits = match flags.acc_mode() {
         OpenAccMode::O_RDONLY if flags.0 & libc::O_TRUNC == 0 => 0o4,
         OpenAccMode::O_WRONLY => 0o2,

@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 use fuser::asynchronous::StatfsResponse;
 use piecelog_admin::collect_cluster_status;
 use piecelog_proto::cluster::RedundancyScheme;
+use piecelog_proto::limits::MAX_NAME_BYTES;
 
 use crate::namespace::Namespace;
 
@@ -35,6 +36,7 @@ impl Namespace {
         response.blocks = count_blocks(space.used_bytes) + free_count;
         (response.bfree, response.bavail) = (free_count, free_count);
         (response.bsize, response.frsize) = (STATFS_BLOCK_BYTES, STATFS_BLOCK_BYTES);
+        response.namelen = MAX_NAME_BYTES as u32;
         response
     }
 }

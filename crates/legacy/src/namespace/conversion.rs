@@ -99,11 +99,13 @@ impl ChangeNamespace {
             },
             NamespaceChange::SetAttributes { path, mode, modified } => {
                 let modified = modified.map(Into::into);
-                Change::SetAttributes { location: path.into(), mode, modified, owner: None }
+                let changes = current::AttributeChanges { mode, modified, ..Default::default() };
+                Change::SetAttributes { location: path.into(), changes }
             }
             NamespaceChange::SetOwner { path, owner } => {
                 let owner = Some(owner.into());
-                Change::SetAttributes { location: path.into(), mode: None, modified: None, owner }
+                let changes = current::AttributeChanges { owner, ..Default::default() };
+                Change::SetAttributes { location: path.into(), changes }
             }
             NamespaceChange::LinkBackup { path, entry, owner } => {
                 let inode = Inode { id: 0, entry }.convert();

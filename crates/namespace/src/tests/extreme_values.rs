@@ -1,7 +1,7 @@
 //! Seeded changes with extreme paths and numbers, whose intents finish in any order.
 
 use piecelog_proto::limits::{MAX_NAME_BYTES, MAX_PATH_BYTES};
-use piecelog_proto::namespace::ModificationTime;
+use piecelog_proto::namespace::{EntryKey, ModificationTime};
 use rand::rngs::SmallRng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{Rng, SeedableRng};
@@ -28,7 +28,7 @@ fn generate_path(rng: &mut SmallRng) -> Location {
 fn generate_change(rng: &mut SmallRng) -> NamespaceChange {
     let (location, target) = (generate_path(rng), generate_path(rng));
     let version = Version(generate_number(rng));
-    match rng.random_range(0..12) {
+    match rng.random_range(0..16) {
         0..3 => NamespaceChange::CreateFile { location, exist_ok: rng.random() },
         3 => NamespaceChange::CreateDirectory { location, exist_ok: rng.random() },
         4..6 => NamespaceChange::Rename { source: location, target, replace: true },
@@ -42,12 +42,18 @@ fn generate_change(rng: &mut SmallRng) -> NamespaceChange {
             );
             NamespaceChange::LinkBackup { location, inode }
         }
-        _ => NamespaceChange::SetAttributes {
-            location,
-            owner: None,
-            mode: Some(generate_number(rng) as u16),
-            modified: Some(ModificationTime { unix_ns: generate_number(rng) as i64, version }),
-        },
+        11..13 => NamespaceChange::Link { source: location, target },
+        13 => NamespaceChange::Exchange { source: location, target },
+        14 => {
+            let target = *["a", "b/", "..", "../a/./b", "/a", ".", ""].choose(rng).unwrap();
+            NamespaceChange::CreateSymbolicLink { location, target: target.into() }
+        }
+        _ => {
+            let mode = Some(generate_number(rng) as u16);
+            let modified = Some(ModificationTime { unix_ns: generate_number(rng) as i64, version });
+            let changes = AttributeChanges { mode, modified, ..Default::default() };
+            NamespaceChange::SetAttributes { location, changes }
+        }
     }
 }
 
@@ -101,7 +107,18 @@ fn extreme_changes_leave_each_history_with_one_path_or_deleted() {
                 .filter(|inode| tree.find_path(inode.id).is_some())
                 .filter_map(|inode| inode.get_file()),
         );
-        assert_eq!(fixture.namespace.validate_snapshot(), Ok(()), "seed {seed}");
+        assert_eq!(
+            model::copy_through_snapshot(&fixture.namespace),
+            fixture.namespace,
+            "seed {seed}"
+        );
+        for inode in tree.iter_inodes().map(|record| record.inode) {
+            let is_subdirectory = |(entry, child, _): &(&EntryKey, Inode, _)| {
+                entry.directory == inode.id && child.is_directory()
+            };
+            let expected_count = tree.iter_subtree(inode.id).filter(is_subdirectory).count();
+            assert_eq!(inode.subdirectory_count as usize, expected_count, "seed {seed}");
+        }
         files.sort_unstable();
         assert!(files.is_sorted_by(|left, right| left < right), "seed {seed}");
         let expected_count: u64 = fixture.namespace.allocated_file_counts.values().sum();

@@ -96,7 +96,7 @@ impl Model {
         let ends = path.match_indices('/').map(|(end, _)| end).chain([path.len()]);
         let end = ends.filter(|&end| self.0.contains_key(&path[..end])).choose(rng).unwrap();
         let relative_path = StorePath::parse(&format!("/{}", &path[end..])).unwrap();
-        let location = Location { base: self.0[&path[..end]].id.unwrap(), path: relative_path };
+        let location = Location { base: self.0[&path[..end]].id.unwrap(), ..relative_path.into() };
         (path, location)
     }
 
@@ -122,8 +122,8 @@ impl Model {
                 let result = self.get_inode(&path);
                 let result =
                     result.map(|inode| self.insert_inode(&path, ModelInode { mode, ..inode }));
-                let (mode, modified, owner) = (Some(mode), None, None);
-                (NamespaceChange::SetAttributes { location, mode, modified, owner }, result)
+                let changes = AttributeChanges { mode: Some(mode), ..Default::default() };
+                (NamespaceChange::SetAttributes { location, changes }, result)
             }
         }
     }
@@ -185,16 +185,16 @@ impl Mirror {
             }
             self.revision = revision;
         }
-        let records = Vec::from_iter(tree.iter_subtree(InodeId::ROOT).map(|(record, _)| record));
-        let entries = records.iter().map(|record| (record.entry.clone().unwrap(), record.inode.id));
+        let entries =
+            tree.iter_subtree(InodeId::ROOT).map(|(key, inode, _)| (key.clone(), inode.id));
         assert_eq!(self.entries, entries.collect());
-        for InodeRecord { inode, .. } in records {
+        for (_, inode, _) in tree.iter_subtree(InodeId::ROOT) {
             assert_eq!(self.inode_revisions[&inode.id], inode.revision);
         }
     }
 }
 
-fn copy_through_snapshot(namespace: &Namespace) -> Namespace {
+pub(super) fn copy_through_snapshot(namespace: &Namespace) -> Namespace {
     let mut state = namespace.clone();
     let chunks = state.take_chunks();
     let mut restored: Namespace = codec::decode(&codec::encode(&state)).unwrap();

@@ -4,14 +4,14 @@ use std::sync::Arc;
 
 use piecelog_proto::limits::MAX_PATH_BYTES;
 use piecelog_proto::namespace::{
-    ChangeOptions, EntryKey, EntryKind, Inode, InodeChange, Location, ModificationTime,
-    NamespaceEvent, Owner,
+    ChangeOptions, EntryKey, EntryKind, Inode, InodeChange, InodeDetails, Location, MAX_LINK_COUNT,
+    ModificationTime, NamespaceEvent,
 };
 use piecelog_proto::{InodeId, Result, format_error, require};
 
 use super::{
-    DirectoryTree, FIRST_REVISION, InodeRecord, Resolution, describe_existing_entry,
-    describe_missing_entry, describe_unexpected_directory, validate_mode,
+    DirectoryTree, FIRST_REVISION, InodeRecord, Resolution, StoredInode, describe_existing_entry,
+    describe_missing_entry, describe_unexpected_directory,
 };
 use crate::FILE_COUNTER_BITS;
 
@@ -44,6 +44,11 @@ impl DirectoryTree {
         self.last_inode_id.0 += count;
     }
 
+    /// Advances the revision without changing an inode.
+    pub(crate) fn advance_revision(&mut self, context: ChangeContext) {
+        self.revision = context.revision;
+    }
+
     /// Creates `location` and its missing parents. [`Self::find_inode`] must return `None` for it.
     pub(crate) fn create_inode(
         &mut self,
@@ -52,17 +57,55 @@ impl DirectoryTree {
         options: &ChangeOptions,
         context: ChangeContext,
     ) -> Inode {
-        let mut inode = Inode::new(self.allocate_id(kind), kind, context.unix_ms);
-        inode.mode = options.creation_mode.unwrap_or(inode.mode);
-        inode.owner = options.creation_owner;
-        self.insert_inode(inode, context);
+        let id = self.allocate_id(kind);
         let entry = self.create_parents(location, context);
-        self.link_inode(inode.id, entry, context)
+        self.create_child(Inode::new(id, kind, context.unix_ms), entry, options, context)
     }
 
-    /// Returns the moved inode, and the inode that it replaced.
-    pub(crate) fn rename_inode(
+    pub(crate) fn create_symbolic_link(
         &mut self,
+        location: &Location,
+        target: String,
+        options: &ChangeOptions,
+        context: ChangeContext,
+    ) -> Result<Inode> {
+        require!(
+            (1..MAX_PATH_BYTES).contains(&target.len()) && !target.contains('\0'),
+            "the target of a symbolic link must have 1 to {} bytes other than NUL",
+            MAX_PATH_BYTES - 1
+        );
+        self.require_absence(location)?;
+        let kind = EntryKind::SymbolicLink { target_length: target.len() as u16 };
+        let inode = self.create_inode(location, kind, options, context);
+        let details = InodeDetails { link_target: Some(target), ..Default::default() };
+        self.details.insert(inode.id, Arc::new(details));
+        Ok(inode)
+    }
+
+    pub(crate) fn add_link(
+        &mut self,
+        source: &Location,
+        target: &Location,
+        context: ChangeContext,
+    ) -> Result<Inode> {
+        let inode = self.get_linked_inode(source)?;
+        if inode.is_directory() {
+            return Err(describe_unexpected_directory(source));
+        }
+        require!(
+            inode.link_count < MAX_LINK_COUNT,
+            "{source} has the limit of {MAX_LINK_COUNT} links"
+        );
+        self.require_absence(target)?;
+        let entry = self.create_parents(target, context);
+        self.record_rename(inode.id, context);
+        Ok(self.link_inode(inode.id, entry, context))
+    }
+
+    /// Returns the inode that a rename moves, and that at its target. If they are the same, the rename
+    /// has no effect.
+    pub(crate) fn check_rename(
+        &self,
         source: &Location,
         target: &Location,
         replace: bool,
@@ -72,67 +115,96 @@ impl DirectoryTree {
         let replaced = self.find_inode(target)?;
         match replaced {
             Some(_) if !replace => return Err(describe_existing_entry(target)),
-            Some(replaced) if replaced.id == moved.id => return Ok((moved, None)),
-            _ => {}
-        }
-        let resolution = self.resolve(target)?;
-        let mut ancestry = self.iter_ancestry(resolution.record.entry.as_ref());
-        require!(
-            resolution.record.inode.id != moved.id
-                && !ancestry.any(|entry| entry.directory == moved.id),
-            "cannot move {source} into itself, to {target}"
-        );
-        drop(ancestry);
-        if context.feature_level >= 2 {
-            self.check_moved_paths(source, &resolution)?;
+            Some(replaced) if replaced.id == moved.id => return Ok((moved, Some(replaced))),
+            _ => self.check_move(source, target, context)?,
         }
         if let Some(replaced) = replaced {
             self.check_replacement(&moved, &replaced, target)?;
         }
-        let target = self.create_parents(target, context);
-        let replaced = replaced.map(|replaced| self.unlink_inode(replaced.id, context));
-        let source = self.detach_entry(moved.id, context);
-        self.attach_entry(moved.id, target.clone(), context);
-        self.record_rename(moved.id, context);
-        Ok((self.record_event(moved.id, InodeChange::Moved { source, target }, context), replaced))
+        Ok((moved, replaced))
     }
 
-    pub(crate) fn remove_entry(
+    /// Applies a rename of different inodes that has passed [`Self::check_rename`]. Returns the moved
+    /// inode, its new entry, and the inode that it replaced.
+    pub(crate) fn rename_inode(
         &mut self,
-        location: &Location,
+        source: &Location,
+        target: &Location,
         context: ChangeContext,
-    ) -> Result<Inode> {
+    ) -> (Inode, EntryKey, Option<Inode>) {
+        let (source, target) =
+            (self.create_parents(source, context), self.create_parents(target, context));
+        let is_replacement = self.entries.contains_key(&target);
+        let replaced = is_replacement.then(|| self.unlink_entry(target.clone(), context));
+        let id = self.detach_entry(&source, context);
+        self.attach_entry(id, target.clone(), context);
+        self.record_rename(id, context);
+        let change = InodeChange::Moved { source, target: target.clone() };
+        (self.record_event(id, change, context), target, replaced)
+    }
+
+    /// Returns the inodes that an exchange swaps. If they are the same, it has no effect.
+    pub(crate) fn check_exchange(
+        &self,
+        source: &Location,
+        target: &Location,
+        context: ChangeContext,
+    ) -> Result<[Inode; 2]> {
+        let inodes = [self.get_linked_inode(source)?, self.get_linked_inode(target)?];
+        if inodes[0].id != inodes[1].id {
+            self.check_move(source, target, context)?;
+            self.check_move(target, source, context)?;
+        }
+        Ok(inodes)
+    }
+
+    /// Applies an exchange of different inodes that has passed [`Self::check_exchange`].
+    pub(crate) fn exchange_entries(
+        &mut self,
+        locations: [&Location; 2],
+        context: ChangeContext,
+    ) -> [Inode; 2] {
+        let entries = locations.map(|location| self.create_parents(location, context));
+        let ids = entries.each_ref().map(|entry| self.detach_entry(entry, context));
+        // With these events, no entry of a reader of the feed has two inodes.
+        for (id, entry) in ids.into_iter().zip(entries.clone()) {
+            self.record_event(id, InodeChange::Unlinked(entry), context);
+            self.record_rename(id, context);
+        }
+        let [source, target] = entries;
+        [self.link_inode(ids[0], target, context), self.link_inode(ids[1], source, context)]
+    }
+
+    /// Returns the inode whose entry a removal of `location` would take.
+    pub(crate) fn check_removal(&self, location: &Location) -> Result<Inode> {
         let inode = self.get_linked_inode(location)?;
         require!(inode.id != InodeId::ROOT, "cannot remove the root directory");
-        self.check_empty(&inode, location)?;
-        Ok(self.unlink_inode(inode.id, context))
+        self.check_empty(&inode, location).map(|()| inode)
     }
 
-    pub(crate) fn set_attributes(
-        &mut self,
-        location: &Location,
-        mode: Option<u16>,
-        modified: Option<ModificationTime>,
-        owner: Option<Owner>,
-        context: ChangeContext,
-    ) -> Result<Inode> {
-        let id = self.get_inode(location)?.id;
-        validate_mode(mode)?;
-        let inode = &mut self.get_record_mut(id).inode;
-        inode.mode = mode.unwrap_or(inode.mode);
-        inode.modified = modified.unwrap_or(inode.modified);
-        inode.owner = owner.or(inode.owner);
-        self.record_change_time(id, context);
-        Ok(self.record_event(id, InodeChange::AttributesSet, context))
+    /// Applies a removal that has passed [`Self::check_removal`].
+    pub(crate) fn remove_entry(&mut self, location: &Location, context: ChangeContext) -> Inode {
+        let entry = self.create_parents(location, context);
+        self.unlink_entry(entry, context)
+    }
+
+    pub(crate) fn require_absence(&self, location: &Location) -> Result<()> {
+        self.find_inode(location)?.map_or(Ok(()), |_| Err(describe_existing_entry(location)))
+    }
+
+    /// Returns the inode of the last entry of `location`.
+    pub(crate) fn get_entry_inode(&self, location: &Location) -> Result<Inode> {
+        let Resolution { inode, missing_names, .. } = self.resolve_entry(location)?;
+        if missing_names.is_empty() { Ok(inode) } else { Err(describe_missing_entry(location)) }
     }
 
     /// Returns the entry that a file has or would have at `location`, whose directory must exist.
     pub(crate) fn resolve_file_entry(&self, location: &Location) -> Result<EntryKey> {
-        let Resolution { record, missing_names, .. } = self.resolve(location)?;
+        let Resolution { inode, entry, missing_names, .. } = self.resolve_entry(location)?;
         match missing_names[..] {
-            [] if record.inode.is_directory() => Err(describe_unexpected_directory(location)),
-            [] => record.entry.clone().ok_or_else(|| describe_missing_entry(location)),
-            [name] => Ok(EntryKey::new(record.inode.id, name)),
+            [] if inode.is_directory() => Err(describe_unexpected_directory(location)),
+            [] => entry.cloned().ok_or_else(|| describe_missing_entry(location)),
+            [name] => Ok(EntryKey::new(inode.id, name)),
             _ => Err(format_error!(NotFound, "{location} has no parent directory")),
         }
     }
@@ -143,7 +215,7 @@ impl DirectoryTree {
         assert!(id.0 < 1 << FILE_COUNTER_BITS, "inode ID {id} is in the range of file IDs");
         match kind {
             EntryKind::File(file) => file.id.into(),
-            EntryKind::Directory => id,
+            _ => id,
         }
     }
 
@@ -152,12 +224,13 @@ impl DirectoryTree {
         let inode = Inode { link_count: 0, revision: context.revision, ..inode };
         // A converted snapshot does not tell which inodes were renamed, so all of that age count.
         let rename_revision = if context.is_legacy() { FIRST_REVISION } else { 0 };
-        self.store_record(Arc::new(InodeRecord { inode, entry: None, rename_revision }));
+        self.store_record(InodeRecord { inode, entry: None, rename_revision });
     }
 
     /// Removes an inode that has no entry, if it exists.
     pub(crate) fn discard_inode(&mut self, id: InodeId) {
-        let entry = self.inodes.remove(&id).and_then(|record| record.entry.clone());
+        self.details.remove(&id);
+        let entry = self.inodes.remove(&id).and_then(|stored| stored.entry.clone());
         assert!(entry.is_none(), "inode {id} is discarded while it has the entry {entry:?}");
     }
 
@@ -171,45 +244,70 @@ impl DirectoryTree {
         self.record_event(id, InodeChange::Linked(entry), context)
     }
 
-    /// Removes the entry of an inode. The inode of a file stays until [`Self::discard_inode`].
-    pub(crate) fn unlink_inode(&mut self, id: InodeId, context: ChangeContext) -> Inode {
-        let entry = self.detach_entry(id, context);
+    /// Removes `entry`. The inode of a file without entries stays until [`Self::discard_inode`].
+    pub(crate) fn unlink_entry(&mut self, entry: EntryKey, context: ChangeContext) -> Inode {
+        let id = self.detach_entry(&entry, context);
+        if self.get_entry(id).is_some() {
+            self.record_rename(id, context);
+        }
         let inode = self.record_event(id, InodeChange::Unlinked(entry), context);
-        if inode.is_directory() {
+        if inode.link_count == 0 && inode.get_file().is_none() {
             self.discard_inode(id);
         }
         inode
     }
 
     pub(super) fn record_rename(&mut self, id: InodeId, context: ChangeContext) {
-        self.get_record_mut(id).rename_revision = context.revision;
+        self.get_stored_inode_mut(id).rename_revision = context.revision;
         self.record_change_time(id, context);
     }
 
-    pub(crate) fn get_record_mut(&mut self, id: InodeId) -> &mut InodeRecord {
+    /// Returns the updated inode.
+    pub(crate) fn update_inode(&mut self, id: InodeId, update: impl FnOnce(&mut Inode)) -> Inode {
+        let stored = self.get_stored_inode_mut(id);
+        let mut inode = stored.to_inode(id);
+        update(&mut inode);
+        *stored = StoredInode::new(inode, stored.entry.take(), stored.rename_revision);
+        inode
+    }
+
+    fn get_stored_inode_mut(&mut self, id: InodeId) -> &mut StoredInode {
         Arc::make_mut(self.inodes.get_mut(&id).expect("the inode exists"))
     }
 
     fn get_linked_inode(&self, location: &Location) -> Result<Inode> {
-        let inode = self.get_inode(location)?;
+        let inode = self.get_entry_inode(location)?;
         if inode.link_count == 0 { Err(describe_missing_entry(location)) } else { Ok(inode) }
     }
 
     /// Creates the missing directories above `location`, and returns its entry.
     fn create_parents(&mut self, location: &Location, context: ChangeContext) -> EntryKey {
-        let Resolution { record, missing_names, .. } =
-            self.resolve(location).expect("the caller has resolved the location");
+        let Resolution { inode, entry, missing_names, .. } =
+            self.resolve_entry(location).expect("the caller has resolved the location");
         let mut names = Vec::from_iter(missing_names.into_iter().map(Arc::<str>::from));
         let Some(name) = names.pop() else {
-            return record.entry.clone().expect("the caller has checked that the inode is linked");
+            return entry.expect("the caller has checked that the inode is linked").clone();
         };
-        let mut directory = record.inode.id;
+        let mut directory = inode.id;
         for name in names {
-            let id = self.allocate_id(EntryKind::Directory);
-            self.insert_inode(Inode::new(id, EntryKind::Directory, context.unix_ms), context);
-            directory = self.link_inode(id, EntryKey { directory, name }, context).id;
+            let kind = EntryKind::Directory;
+            let inode = Inode::new(self.allocate_id(kind), kind, context.unix_ms);
+            self.create_child(inode, EntryKey { directory, name }, &Default::default(), context);
+            directory = inode.id;
         }
         EntryKey { directory, name }
+    }
+
+    fn create_child(
+        &mut self,
+        inode: Inode,
+        entry: EntryKey,
+        options: &ChangeOptions,
+        context: ChangeContext,
+    ) -> Inode {
+        self.insert_inode(inode, context);
+        self.initialize_attributes(inode.id, entry.directory, options);
+        self.link_inode(inode.id, entry, context)
     }
 
     fn attach_entry(&mut self, id: InodeId, entry: EntryKey, context: ChangeContext) {
@@ -217,57 +315,87 @@ impl DirectoryTree {
             !self.entries.contains_key(&entry),
             "{entry:?} exists, so inode {id} cannot have it"
         );
-        self.record_modification(entry.directory, context);
-        let record = self.get_record_mut(id);
-        record.inode.link_count += 1;
-        record.entry = Some(entry.clone());
-        let inode = record.inode;
-        self.index_entry(entry, &inode);
-    }
-
-    fn detach_entry(&mut self, id: InodeId, context: ChangeContext) -> EntryKey {
-        let record = self.get_record_mut(id);
-        let entry = record.entry.take().expect("the inode has an entry");
-        record.inode.link_count = 0;
-        if let Some(file) = record.inode.get_file() {
-            self.temporary_files.remove(&file);
+        let inode = self.update_inode(id, |inode| inode.link_count += 1);
+        self.record_modification(entry.directory, inode.is_directory().into(), context);
+        match &mut self.get_stored_inode_mut(id).entry {
+            Some(_) => self.store_further_entry(id, entry),
+            first_entry => {
+                *first_entry = Some(entry.clone());
+                self.index_entry(entry, id);
+            }
         }
-        self.entries.remove(&entry);
-        self.record_modification(entry.directory, context);
-        entry
     }
 
-    fn record_modification(&mut self, directory: InodeId, context: ChangeContext) {
-        let inode = &mut self.get_record_mut(directory).inode;
-        inode.modified = ModificationTime::from_unix_ms(context.unix_ms);
-        (inode.changed_unix_ms, inode.revision) = (None, context.revision);
+    /// Returns the inode that `entry` has named.
+    fn detach_entry(&mut self, entry: &EntryKey, context: ChangeContext) -> InodeId {
+        let id = self.entries.remove(entry).expect("the entry exists");
+        self.temporary_entries.remove(entry);
+        if self.further_entries.remove(&(id, entry.clone())).is_none() {
+            let next_entry = self.iter_entries(id).nth(1).cloned();
+            if let Some(next_entry) = next_entry.clone() {
+                self.further_entries.remove(&(id, next_entry));
+            }
+            self.get_stored_inode_mut(id).entry = next_entry;
+        }
+        let inode = self.update_inode(id, |inode| inode.link_count -= 1);
+        self.record_modification(entry.directory, -i32::from(inode.is_directory()), context);
+        id
     }
 
-    fn record_change_time(&mut self, id: InodeId, context: ChangeContext) {
+    fn record_modification(
+        &mut self,
+        directory: InodeId,
+        added_subdirectory_count: i32,
+        context: ChangeContext,
+    ) {
+        self.update_inode(directory, |inode| {
+            inode.modified = ModificationTime::from_unix_ms(context.unix_ms);
+            (inode.changed_unix_ms, inode.revision) = (None, context.revision);
+            inode.subdirectory_count =
+                inode.subdirectory_count.saturating_add_signed(added_subdirectory_count);
+        });
+    }
+
+    pub(super) fn record_change_time(&mut self, id: InodeId, context: ChangeContext) {
         if context.feature_level >= 3 {
-            self.get_record_mut(id).inode.changed_unix_ms = Some(context.unix_ms);
+            self.update_inode(id, |inode| inode.changed_unix_ms = Some(context.unix_ms));
         }
     }
 
     /// Gives the inode and the tree the revision of the command, and returns the inode.
-    fn record_event(&mut self, id: InodeId, change: InodeChange, context: ChangeContext) -> Inode {
+    pub(super) fn record_event(
+        &mut self,
+        id: InodeId,
+        change: InodeChange,
+        context: ChangeContext,
+    ) -> Inode {
         let revision = context.revision;
         self.revision = revision;
-        let inode = &mut self.get_record_mut(id).inode;
-        inode.revision = revision;
-        let inode = *inode;
+        let inode = self.update_inode(id, |inode| inode.revision = revision);
         if !context.is_legacy() {
             self.feed.push_event(NamespaceEvent { revision, inode: id, kind: inode.kind, change });
         }
         inode
     }
 
-    /// Fails if moving `source` to `target` would make the path of an entry in it too long. If the
-    /// path of `source` grows, the time grows with the size of its subtree.
-    fn check_moved_paths(&self, source: &Location, target: &Resolution) -> Result<()> {
-        let (moved, target_bytes) = (self.resolve(source)?, self.measure_path(target));
-        if target_bytes > self.measure_path(&moved) {
-            let subpath_bytes = self.iter_subtree(moved.record.inode.id).map(|(_, bytes)| bytes);
+    /// Fails if `target` lies in `source`, or if the move would make the path of an entry too long. If
+    /// the path of `source` grows, the time grows with the size of its subtree.
+    fn check_move(
+        &self,
+        source: &Location,
+        target: &Location,
+        context: ChangeContext,
+    ) -> Result<()> {
+        let (moved, destination) = (self.resolve_entry(source)?, self.resolve_entry(target)?);
+        let id = moved.inode.id;
+        require!(
+            destination.inode.id != id
+                && !self.iter_ancestry(destination.entry).any(|entry| entry.directory == id),
+            "cannot move {source} into itself, to {target}"
+        );
+        let target_bytes = self.measure_path(&destination);
+        if context.feature_level >= 2 && target_bytes > self.measure_path(&moved) {
+            let subpath_bytes = self.iter_subtree(id).map(|(_, _, bytes)| bytes);
             let length = target_bytes + subpath_bytes.max().unwrap_or(0);
             require!(
                 length <= MAX_PATH_BYTES,
@@ -289,7 +417,7 @@ impl DirectoryTree {
         match (moved.is_directory(), replaced.is_directory()) {
             _ if replaced.link_count == 0 => Err(describe_missing_entry(target)),
             (false, true) => Err(format_error!(IsADirectory, "target {target} is a directory")),
-            (true, false) => Err(format_error!(NotADirectory, "target {target} is a file")),
+            (true, false) => Err(format_error!(NotADirectory, "target {target} is no directory")),
             _ => self.check_empty(replaced, target),
         }
     }

@@ -21,8 +21,9 @@ pub struct MinimumState {
     pub rename_revision: u64,
 }
 
-/// Logs that the namespace has reached `revision`. A change that moves a file, or unlinks one that
-/// stays writable, is acknowledged only after the group of the file has logged its revision.
+/// Logs that the namespace has reached `revision`. A file loses a path to a rename, or one of
+/// several paths, only after its group has logged the revision that *announced* the change. Any other
+/// removal of a file that stays writable is acknowledged only after the group has logged it.
 ///
 /// A stale read takes a path from a root replica and a version from a log replica. If each has the
 /// renames that the other has, the version is neither from before the file had the path nor from

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{Inode, Location, ModificationTime, Owner};
+use super::{ExtendedAttributeChange, Inode, Location, ModificationTime, Owner, SpecialKind};
 use crate::log::LeaseHandle;
 use crate::{FileKey, GroupId, InodeId, Version};
 
@@ -40,13 +40,31 @@ pub enum NamespaceChange {
         location: Location,
         exist_ok: bool,
     },
-    /// Moves a file or directory. An existing target gives `AlreadyExists` unless `replace` is set.
+    CreateSymbolicLink {
+        location: Location,
+        target: String,
+    },
+    CreateSpecial {
+        location: Location,
+        kind: SpecialKind,
+    },
+    /// Gives the inode at `source`, which is no directory, the further entry `target`.
+    Link {
+        source: Location,
+        target: Location,
+    },
+    /// Swaps two existing entries, and returns the inode that was at `source`.
+    Exchange {
+        source: Location,
+        target: Location,
+    },
+    /// Moves an entry. An existing target gives `AlreadyExists` unless `replace` is set.
     Rename {
         source: Location,
         target: Location,
         replace: bool,
     },
-    /// Removes a file or an empty directory.
+    /// Removes an entry. A directory must be empty.
     Remove {
         location: Location,
     },
@@ -56,12 +74,13 @@ pub enum NamespaceChange {
         version: Version,
         target: Location,
     },
-    /// Sets the attributes that are not `None`.
     SetAttributes {
         location: Location,
-        mode: Option<u16>,
-        modified: Option<ModificationTime>,
-        owner: Option<Owner>,
+        changes: AttributeChanges,
+    },
+    SetExtendedAttribute {
+        location: Location,
+        change: ExtendedAttributeChange,
     },
     /// Treats the file of `inode` as replaced at `location`, which need not exist, so that it becomes
     /// a backup if it has tags. Fails with `NotFound` unless only a hold keeps that file. The other
@@ -72,17 +91,52 @@ pub enum NamespaceChange {
     },
 }
 
+impl NamespaceChange {
+    /// Returns the locations that the change names.
+    pub fn list_locations(&self) -> Vec<&Location> {
+        match self {
+            Self::Link { source, target }
+            | Self::Exchange { source, target }
+            | Self::Rename { source, target, .. } => vec![source, target],
+            Self::CreateFile { location, .. }
+            | Self::CreateDirectory { location, .. }
+            | Self::CreateSymbolicLink { location, .. }
+            | Self::CreateSpecial { location, .. }
+            | Self::Remove { location }
+            | Self::CloneFile { target: location, .. }
+            | Self::SetAttributes { location, .. }
+            | Self::SetExtendedAttribute { location, .. }
+            | Self::LinkBackup { location, .. } => vec![location],
+        }
+    }
+}
+
+/// Sets the attributes that are not `None`. A change of the mode also changes the access ACL.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct AttributeChanges {
+    pub mode: Option<u16>,
+    pub modified: Option<ModificationTime>,
+    pub accessed_unix_ns: Option<i64>,
+    pub owner: Option<Owner>,
+    /// Clears the setuid bit, and the setgid bit of an inode that its group may execute, before
+    /// `mode` applies. It has no effect on a directory.
+    pub clears_privileges: bool,
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct ChangeOptions {
     /// The first one that does not hold determines the error.
     pub preconditions: Vec<Precondition>,
     /// Replaces the default mode of the inode that the change creates, but not of its parents.
     pub creation_mode: Option<u16>,
+    /// The bits to clear in `creation_mode`, unless the directory has a default ACL.
+    #[serde(default)]
+    pub creation_umask: u16,
     /// The owner of the inode that the change creates, but not of its parents.
     pub creation_owner: Option<Owner>,
 }
 
-/// What `location` must name at the moment when the root group applies a change.
+/// What the last entry of `location` must be at the moment when the root group applies a change.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Precondition {
     pub location: Location,
@@ -93,8 +147,8 @@ pub struct Precondition {
 pub enum ExpectedEntry {
     /// Another inode, or none, gives `Conflict`.
     Inode(InodeId),
-    /// A directory gives `IsADirectory`, and no entry `NotFound`.
+    /// Any kind but a directory, which gives `IsADirectory`, and no entry `NotFound`.
     AnyFile,
-    /// A file gives `NotADirectory`, and no entry `NotFound`.
+    /// Any other kind gives `NotADirectory`, and no entry `NotFound`.
     AnyDirectory,
 }

@@ -84,7 +84,7 @@ fn preconditions_hold_while_root_leaders_fail() {
             let preconditions =
                 vec![Precondition { location: Location::parse(&directory).unwrap(), expected }];
             let options =
-                ChangeOptions { preconditions, creation_mode: Some(0o600), creation_owner: None };
+                ChangeOptions { preconditions, creation_mode: Some(0o600), ..Default::default() };
             let create_until_failure = async {
                 let mut file_count = 0;
                 loop {

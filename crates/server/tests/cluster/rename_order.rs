@@ -102,9 +102,8 @@ fn a_lagging_root_replica_does_not_report_a_replaced_directory() {
     });
 }
 
-/// Known issue: lookups show a rename before the log group of its file has recorded it.
+/// The root group cannot reach the log group, so the rename must not take effect.
 #[test]
-#[should_panic(expected = "the path never had that version")]
 fn a_lagging_root_replica_gives_no_version_from_after_an_unacknowledged_rename() {
     run_with_separate_log_group(async |cluster, client, log_indexes| {
         let root_indexes = Vec::from_iter((0..6).filter(|index| !log_indexes.contains(index)));
@@ -121,12 +120,46 @@ fn a_lagging_root_replica_gives_no_version_from_after_an_unacknowledged_rename()
         }
         let error = client.rename("/old", "/new", false).await.unwrap_err();
         assert_eq!(error.kind, ErrorKind::OutcomeUnknown);
-        let version = client.open("/new").await.unwrap().truncate(7).await.unwrap();
+        assert_eq!(client.open("/new").await.unwrap_err().kind, ErrorKind::NotFound);
+        let version = client.open("/old").await.unwrap().truncate(7).await.unwrap();
         root_indexes[1..].iter().for_each(|&index| cluster.cut_power(index));
         cluster.start_nodes([root_indexes[0]]).await;
-        let result = read_stale_path(&reader, "/old").await;
-        assert_ne!(result, Ok(version), "the path never had that version");
+        assert_eq!(read_stale_path(&reader, "/old").await, Ok(version));
     });
+}
+
+/// The links to the log group fail at each moment of a rename. In some runs, the lagging replica has
+/// the announcement and the log group has no later record.
+#[test]
+fn a_lagging_root_replica_gives_no_version_from_after_an_interrupted_rename() {
+    for delay_microseconds in (0..12_000).step_by(750) {
+        run_with_separate_log_group(async move |cluster, client, log_indexes| {
+            let root_indexes = Vec::from_iter((0..6).filter(|index| !log_indexes.contains(index)));
+            client.create("/old", false).await.unwrap();
+            let reader = cluster.connect_client().await;
+            sleep(Duration::from_secs(2)).await;
+            let leader = client.router().get_presumed_leader(GroupId::ROOT);
+            let (leaders, followers): (Vec<usize>, Vec<usize>) =
+                root_indexes.iter().partition(|&&index| Some(cluster.get_node_id(index)) == leader);
+            let interrupt = async {
+                sleep(Duration::from_micros(delay_microseconds)).await;
+                cluster.cut_power(followers[0]);
+                for root_index in [leaders[0], followers[1]] {
+                    for &log_index in &log_indexes {
+                        let [root, log] =
+                            [root_index, log_index].map(|index| cluster.machines[index].host());
+                        cluster.simulation.network.set_link_blocked(root, log, true);
+                    }
+                }
+            };
+            let _ = futures::join!(client.rename("/old", "/new", false), interrupt);
+            let Ok(file) = client.open("/new").await else { return };
+            let version = file.truncate(7).await.unwrap();
+            [leaders[0], followers[1]].into_iter().for_each(|index| cluster.cut_power(index));
+            cluster.start_nodes([followers[0]]).await;
+            assert_ne!(read_stale_path(&reader, "/old").await, Ok(version), "{delay_microseconds}");
+        });
+    }
 }
 
 #[test]
@@ -139,7 +172,7 @@ fn a_rename_waits_only_for_the_log_groups_of_its_files() {
         let error = client.rename("/run", "/old", false).await.unwrap_err();
         assert_eq!(error.kind, ErrorKind::OutcomeUnknown);
         let restart = cluster.start_nodes(log_indexes[1..].iter().copied());
-        futures::join!(client.rename("/old/grid", "/grid", false), restart).0.unwrap();
+        futures::join!(client.rename("/run/grid", "/grid", false), restart).0.unwrap();
     });
 }
 

@@ -1,0 +1,113 @@
+//! The targets of symbolic links, and extended attributes.
+
+use std::ffi::{OsStr, OsString};
+use std::path::PathBuf;
+
+use bytes::Bytes;
+use fuser::{Errno, INodeNo, XattrFlags};
+use piecelog_proto::namespace::{
+    ACCESS_ACL_NAME, DEFAULT_ACL_NAME, ExtendedAttributeChange, InodeDetails, NamespaceChange,
+};
+
+use crate::caller::helper_threads::is_own_thread;
+use crate::error::{Result, convert_error};
+use crate::namespace::Namespace;
+
+/// Lets a library continue on a file with the native client. It is computed, and not listed.
+const FILE_KEY_NAME: &str = "user.piecelog.file_key";
+
+impl Namespace {
+    pub(crate) async fn read_link(&self, number: INodeNo) -> Result<PathBuf> {
+        let node = self.kernel.get_node(number)?;
+        let details = self.client.fetch_details(node.entry.id.into()).await.map_err(convert_error);
+        let (_, details) = details.map_err(|error| self.request_new_lookup(&node, error))?;
+        details.link_target.map(PathBuf::from).ok_or(Errno::EINVAL)
+    }
+
+    pub(crate) async fn get_extended_attribute(
+        &self,
+        thread_id: u32,
+        number: INodeNo,
+        name: &OsStr,
+    ) -> Result<Vec<u8>> {
+        // The kernel asks for `security.capability` before each truncation, which needs no root group.
+        let name = parse_attribute_name(name).map_err(|_| Errno::ENODATA)?;
+        if name == FILE_KEY_NAME {
+            let node = self.kernel.get_node(number)?;
+            let key =
+                node.entry.get_file().filter(|_| node.selector.is_none()).ok_or(Errno::ENODATA)?;
+            let cluster_id = self.client.router().get_public_id();
+            return Ok(format!("{cluster_id} {} {}", key.group.0, key.id.0).into());
+        }
+        if is_own_thread(thread_id) {
+            // A helper thread must not wait for a group. The kernel does not cache this error in its
+            // permission check, and continues with the thread's capabilities.
+            let has_attributes = self.kernel.get_node(number)?.entry.has_extended_attributes;
+            return Err(if has_attributes { Errno::EACCES } else { Errno::ENODATA });
+        }
+        let details = self.fetch_extended_attributes(number).await?;
+        details.extended_attributes.get(name).map(|value| value.to_vec()).ok_or(Errno::ENODATA)
+    }
+
+    pub(crate) async fn list_extended_attributes(
+        &self,
+        user_id: Option<u32>,
+        number: INodeNo,
+    ) -> Result<Vec<OsString>> {
+        let names = self.fetch_extended_attributes(number).await?.extended_attributes.into_keys();
+        let is_visible = |name: &String| user_id == Some(0) || !name.starts_with("trusted.");
+        Ok(names.filter(is_visible).map(OsString::from).collect())
+    }
+
+    /// A `value` of `None` removes the attribute.
+    pub(crate) async fn set_extended_attribute(
+        &self,
+        user_id: Option<u32>,
+        number: INodeNo,
+        name: &OsStr,
+        value: Option<&[u8]>,
+        flags: XattrFlags,
+        clears_setgid: bool,
+    ) -> Result<()> {
+        let (node, name) = (self.kernel.get_node(number)?, parse_attribute_name(name)?);
+        if node.selector.is_some() {
+            return Err(Errno::EROFS);
+        }
+        if name == FILE_KEY_NAME {
+            return Err(Errno::EPERM);
+        }
+        let must_exist = match value {
+            // The removal of an absent ACL succeeds.
+            None => (!name.starts_with("system.")).then_some(true),
+            Some(_) if flags.contains(XattrFlags::XATTR_REPLACE) => Some(true),
+            Some(_) => flags.contains(XattrFlags::XATTR_CREATE).then_some(false),
+        };
+        let (name, value) = (name.into(), value.map(Bytes::copy_from_slice));
+        let change = ExtendedAttributeChange { name, value, must_exist, clears_setgid };
+        let change =
+            NamespaceChange::SetExtendedAttribute { location: node.entry.id.into(), change };
+        let locks = self.locks.table.list_change_locks(user_id, node.entry.get_file().as_slice());
+        let inode = match self.apply_change(change, Default::default(), &locks).await {
+            Err(Errno::ENOENT) if must_exist == Some(true) => return Err(Errno::ENODATA),
+            inode => inode.map_err(|error| self.request_new_lookup(&node, error))?,
+        };
+        self.kernel.nodes.lock().get_node(number)?.record_inode(inode);
+        Ok(())
+    }
+
+    async fn fetch_extended_attributes(&self, number: INodeNo) -> Result<InodeDetails> {
+        let id = self.kernel.get_node(number)?.entry.id;
+        match self.client.fetch_details(id.into()).await.map_err(convert_error) {
+            Err(Errno::ENOENT) => Ok(InodeDetails::default()),
+            result => Ok(result?.1),
+        }
+    }
+}
+
+/// Fails for the namespaces that the mount does not store. It is `nosuid`, and has no security labels.
+fn parse_attribute_name(name: &OsStr) -> Result<&str> {
+    let name = name.to_str().ok_or(Errno::EILSEQ)?;
+    let is_stored = ["user.", "trusted."].iter().any(|prefix| name.starts_with(prefix))
+        || [ACCESS_ACL_NAME, DEFAULT_ACL_NAME].contains(&name);
+    if is_stored { Ok(name) } else { Err(Errno::EOPNOTSUPP) }
+}

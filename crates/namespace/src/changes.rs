@@ -1,0 +1,186 @@
+//! Applies a [`ChangeNamespace`] request at most once.
+
+use piecelog_proto::cluster::ClusterMap;
+use piecelog_proto::namespace::{
+    ChangeNamespace, ChangeOptions, EntryKind, Inode, Location, NamespaceChange,
+};
+use piecelog_proto::{FileKey, Result, RpcError};
+
+use crate::tree::{ChangeContext, describe_existing_entry, validate_mode};
+use crate::{AppliedChange, ChangeProgress, Creation, Namespace, RecordedRevisions};
+
+impl Namespace {
+    pub(crate) fn apply_request(
+        &mut self,
+        request: ChangeNamespace,
+        recorded: &RecordedRevisions,
+        map: &ClusterMap,
+        context: ChangeContext,
+    ) -> Result<ChangeProgress, RpcError> {
+        if let Some(result) = self.results.find_result(&request)? {
+            return Ok(ChangeProgress::Applied(result?));
+        }
+        let request_id = request.request_id;
+        let result = match self.apply_change(request, recorded, map, context) {
+            Ok(ChangeProgress::Applied(applied)) => Ok(applied),
+            Ok(progress) => return Ok(progress),
+            Err(error) => Err(error),
+        };
+        self.results.record_result(request_id, result.clone(), context);
+        Ok(ChangeProgress::Applied(result?))
+    }
+
+    fn apply_change(
+        &mut self,
+        ChangeNamespace { request_id, change, options, .. }: ChangeNamespace,
+        recorded: &RecordedRevisions,
+        map: &ClusterMap,
+        context: ChangeContext,
+    ) -> Result<ChangeProgress> {
+        // This comes first, because the pending creation may be an earlier attempt of this request,
+        // which must not fail while that attempt can still succeed.
+        if let NamespaceChange::CreateFile { location, .. }
+        | NamespaceChange::CloneFile { target: location, .. } = &change
+            && let Some(&file) = self.pending_locations.get(location)
+        {
+            return Ok(ChangeProgress::Pending { file });
+        }
+        validate_mode(options.creation_mode)?;
+        self.check_preconditions(&options.preconditions)?;
+        if let Some(file) = self.find_blocking_file(&change) {
+            return Ok(ChangeProgress::Pending { file });
+        }
+        let applied = match change {
+            NamespaceChange::CreateFile { location, exist_ok } => {
+                let creation =
+                    Creation { request_id, location, exist_ok, clone_source: None, options };
+                return self.begin_creation(creation, map);
+            }
+            NamespaceChange::CloneFile { source, version, target: location } => {
+                let clone_source = Some((source, version));
+                let creation =
+                    Creation { request_id, location, exist_ok: false, clone_source, options };
+                return self.begin_creation(creation, map);
+            }
+            NamespaceChange::CreateDirectory { location, exist_ok } => {
+                self.create_directory(&location, exist_ok, &options, context)?.into()
+            }
+            NamespaceChange::CreateSymbolicLink { location, target } => {
+                self.tree.create_symbolic_link(&location, target, &options, context)?.into()
+            }
+            NamespaceChange::CreateSpecial { location, kind } => {
+                self.tree.require_absence(&location)?;
+                self.tree
+                    .create_inode(&location, EntryKind::Special(kind), &options, context)
+                    .into()
+            }
+            NamespaceChange::Link { source, target } => {
+                let inode = self.tree.add_link(&source, &target, context)?;
+                self.record_new_path(inode, context);
+                inode.into()
+            }
+            NamespaceChange::Rename { source, target, replace } => {
+                let (moved, replaced) =
+                    self.tree.check_rename(&source, &target, replace, context)?;
+                if replaced == Some(moved) {
+                    return Ok(ChangeProgress::Applied(moved.into()));
+                }
+                match self.announce_change(moved, replaced, recorded, map, context) {
+                    Some(progress) => return Ok(progress),
+                    None => self.rename_inode(&source, &target, context),
+                }
+            }
+            NamespaceChange::Exchange { source, target } => {
+                let [first, second] = self.tree.check_exchange(&source, &target, context)?;
+                if first == second {
+                    return Ok(ChangeProgress::Applied(first.into()));
+                }
+                if let Some(progress) =
+                    self.announce_change(first, Some(second), recorded, map, context)
+                {
+                    return Ok(progress);
+                }
+                let inodes = self.tree.exchange_entries([&source, &target], context);
+                inodes.into_iter().for_each(|inode| self.record_new_path(inode, context));
+                inodes[0].into()
+            }
+            NamespaceChange::Remove { location } => {
+                let inode = self.tree.check_removal(&location)?;
+                if inode.link_count > 1
+                    && let Some(progress) =
+                        self.announce_change(inode, None, recorded, map, context)
+                {
+                    return Ok(progress);
+                }
+                self.remove_entry(&location, context)
+            }
+            NamespaceChange::SetAttributes { location, changes } => {
+                self.tree.set_attributes(&location, changes, context)?.into()
+            }
+            NamespaceChange::SetExtendedAttribute { location, change } => {
+                self.tree.set_extended_attribute(&location, change, context)?.into()
+            }
+            NamespaceChange::LinkBackup { location, inode } => {
+                let file = self.replace_unlinked_file(&location, inode, context)?;
+                AppliedChange { inode, unlinked_file: Some(file) }
+            }
+        };
+        Ok(ChangeProgress::Applied(applied))
+    }
+
+    fn create_directory(
+        &mut self,
+        location: &Location,
+        exist_ok: bool,
+        options: &ChangeOptions,
+        context: ChangeContext,
+    ) -> Result<Inode> {
+        if self.tree.find_inode(location)?.is_none() {
+            return Ok(self.tree.create_inode(location, EntryKind::Directory, options, context));
+        }
+        let directory = self.tree.get_inode(location).ok().filter(Inode::is_directory);
+        directory.filter(|_| exist_ok).ok_or_else(|| describe_existing_entry(location))
+    }
+
+    fn rename_inode(
+        &mut self,
+        source: &Location,
+        target: &Location,
+        context: ChangeContext,
+    ) -> AppliedChange {
+        let (inode, entry, replaced) = self.tree.rename_inode(source, target, context);
+        self.record_new_path(inode, context);
+        let unlinked_file = replaced.and_then(|inode| self.record_lost_entry(inode, context));
+        match unlinked_file {
+            Some(file) if context.feature_level < 2 => self.release_file(file, context),
+            Some(file) => {
+                self.begin_replacement(file, entry);
+                self.renames.record_rename(EntryKind::File(file), context.revision);
+            }
+            None => {}
+        }
+        AppliedChange { inode, unlinked_file }
+    }
+
+    fn remove_entry(&mut self, location: &Location, context: ChangeContext) -> AppliedChange {
+        let inode = self.tree.remove_entry(location, context);
+        self.forget_backup(&inode);
+        let unlinked_file = self.record_lost_entry(inode, context);
+        unlinked_file.inspect(|&file| self.release_file(file, context));
+        AppliedChange { inode, unlinked_file }
+    }
+
+    fn record_new_path(&mut self, inode: Inode, context: ChangeContext) {
+        self.forget_backup(&inode);
+        self.renames.record_rename(inode.kind, context.revision);
+    }
+
+    /// Returns the file of `inode` if it has lost its last entry.
+    fn record_lost_entry(&mut self, inode: Inode, context: ChangeContext) -> Option<FileKey> {
+        if inode.link_count == 0 {
+            return inode.get_file();
+        }
+        self.renames.record_rename(inode.kind, context.revision);
+        None
+    }
+}
