@@ -21,11 +21,12 @@ pub(crate) fn get_chunk(data: &[u8], index: usize) -> &[u8] {
 
 /// Extends `chunk` with zeros to `length` bytes, because the code needs chunks of equal length.
 pub(crate) fn pad_chunk(chunk: &[u8], length: usize) -> Cow<'_, [u8]> {
-    let mut chunk = Cow::Borrowed(chunk);
-    if chunk.len() != length {
-        chunk.to_mut().resize(length, 0);
+    static ZEROS: [u8; CHUNK_BYTES] = [0; CHUNK_BYTES];
+    match chunk.len() {
+        0 => Cow::Borrowed(&ZEROS[..length]),
+        chunk_length if chunk_length >= length => Cow::Borrowed(&chunk[..length]),
+        chunk_length => Cow::Owned([chunk, &ZEROS[chunk_length..length]].concat()),
     }
-    chunk
 }
 
 /// Takes the checksums of one stripe's chunks in slot order, with 0 for an empty chunk.

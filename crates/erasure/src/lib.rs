@@ -1,6 +1,6 @@
 //! The systematic Reed-Solomon code of coded storage groups. It performs no I/O.
 //!
-//! [`encode_piece`] divides a piece into `data_count` data shards, as [`Striping`] describes, and
+//! [`EncodedPiece`] divides a piece into `data_count` data shards, as [`Striping`] describes, and
 //! adds `parity_count` parity shards. Any `data_count` shards determine all the others. Every shard
 //! carries one *stripe checksum* per chunk, which covers that chunk of all shards. Decoding verifies
 //! its result against them, so a corrupt or foreign source gives an error and never wrong bytes (I4).
@@ -17,7 +17,7 @@ use piecelog_proto::checksum::ChunkChecksums;
 use piecelog_proto::shard::{ChunkRanges, Shard};
 
 pub use decode::{DecodeError, decode_stripes, rebuild_shard};
-pub use encode::encode_piece;
+pub use encode::{EncodedPiece, encode_piece};
 pub use striping::Striping;
 
 /// A whole shard, or consecutive chunks of one.

@@ -5,12 +5,11 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 
 use crate::checksum::ChunkChecksums;
-use crate::codec::compact;
+use crate::codec::{self, DecodeError, compact};
 use crate::shard::Shard;
-use crate::{Epoch, NodeId, PieceId, StorageGroupId, define_methods};
+use crate::{Epoch, NodeId, PieceId, Request, Role, StorageGroupId, define_methods};
 
 define_methods! {
-    400, Writer: UploadPart => ();
     401, Reader: FetchParts => Vec<FragmentStatus>;
     402, Reader: GetStorageStatus => StorageStatus;
     403, Admin: DeclareDisksLost => Vec<String>;
@@ -33,6 +32,25 @@ pub struct UploadPart {
     pub cause: UploadCause,
     /// The description and the stripe checksums of a shard. `None` for a copy.
     pub shard: Option<(Shard, ChunkChecksums)>,
+}
+
+/// A message with further fields must take the tagged form, which every recipient also accepts.
+impl Request for UploadPart {
+    const METHOD: u16 = 400;
+    const NAME: &'static str = "UploadPart";
+    const ROLE: Role = Role::Writer;
+    type Response = ();
+
+    fn encode_body(&self, buffer: &mut Vec<u8>) {
+        let Self { piece, storage_group, epoch, checksums, cause, shard } = self;
+        compact::encode_short_form(&(piece, storage_group, epoch, checksums, cause, shard), buffer);
+    }
+
+    fn decode_body(body: &[u8]) -> Result<Self, DecodeError> {
+        let [compact::SHORT_FORM_MARKER, fields @ ..] = body else { return codec::decode(body) };
+        let (piece, storage_group, epoch, checksums, cause, shard) = compact::decode(fields)?;
+        Ok(Self { piece, storage_group, epoch, checksums, cause, shard })
+    }
 }
 
 /// Selects the priority of an upload on the disk, and the counter of its bytes.
