@@ -1,20 +1,24 @@
 //! Decides when a slow upload or fetch is repeated on other nodes.
 //!
 //! A request is slow if it takes several times as long as the client's recent requests of its
-//! kind. Hedges draw on a budget of 5% of all requests, and one that wins is refunded. A slow node
-//! therefore never exhausts the budget, whereas an overload of all nodes soon does.
+//! kind. The hedges of fetches draw on a budget of 5% of all fetches, and one that wins is refunded.
+//! A slow node therefore never exhausts that budget, whereas an overload of all nodes soon does.
+//! The hedge of an upload costs the nodes much more, and has the stricter [`UploadBudget`].
 
 use std::time::Duration;
 
 use tokio::time::Instant;
 
-/// The budget grows by one with each request, and a hedge costs this much.
+/// The budget grows by one with each fetch, and a hedge costs this much.
 const HEDGE_COST: u32 = 20;
 const MAX_BUDGET: u32 = 32 * HEDGE_COST;
 /// A request is hedged after this multiple of the average latency.
 const LATENCY_FACTOR: u32 = 3;
 /// Requests from this size on have their own average latency, and uploads their own window.
 pub(crate) const LARGE_TRANSFER_BYTES: usize = 256 << 10;
+
+/// The longest interval between two expiries of a [`HedgeTimer`].
+const MAX_TIMER_INTERVAL: Duration = Duration::from_secs(1);
 
 /// An exponentially weighted moving average, which is zero until the first sample.
 #[derive(Clone, Copy, Debug, Default)]
@@ -41,7 +45,8 @@ impl Transfer {
     }
 }
 
-/// Expires after the hedge delay, and again whenever the age of its request has doubled.
+/// Expires after the hedge delay, and again whenever the age of its request has doubled, up to an
+/// interval of one second.
 #[derive(Clone, Copy)]
 pub(crate) struct HedgeTimer {
     pub(crate) start_time: Instant,
@@ -54,7 +59,38 @@ impl HedgeTimer {
     }
 
     pub(crate) fn postpone_expiry(&mut self) {
-        self.due_time = self.start_time + 2 * self.start_time.elapsed();
+        self.due_time = Instant::now() + self.start_time.elapsed().min(MAX_TIMER_INTERVAL);
+    }
+}
+
+/// Allows hedges for 1% of a client's recent uploads, and for one more every 10 s. Nothing is
+/// refunded, and little can be saved, because thousands of clients meet the same stall at once.
+#[derive(Debug)]
+pub(crate) struct UploadBudget {
+    /// Decays or grows exponentially toward `IDLE_HEDGE_COUNT`.
+    hedge_count: f64,
+    update_time: Instant,
+}
+
+impl UploadBudget {
+    const IDLE_HEDGE_COUNT: f64 = 2.0;
+    const HEDGES_PER_UPLOAD: f64 = 0.01;
+    const TIME_CONSTANT: Duration = Duration::from_secs(10);
+
+    fn add_hedges(&mut self, hedge_count: f64) {
+        let now = Instant::now();
+        let elapsed = now - std::mem::replace(&mut self.update_time, now);
+        let decay = (-elapsed.div_duration_f64(Self::TIME_CONSTANT)).exp();
+        let surplus = (self.hedge_count - Self::IDLE_HEDGE_COUNT) * decay;
+        self.hedge_count = Self::IDLE_HEDGE_COUNT + surplus + hedge_count;
+    }
+
+    /// Charges one hedge to the budget, and returns whether the budget allowed it.
+    pub(crate) fn try_charge_hedge(&mut self) -> bool {
+        self.add_hedges(0.0);
+        let is_allowed = self.hedge_count >= 1.0;
+        self.hedge_count -= f64::from(is_allowed);
+        is_allowed
     }
 }
 
@@ -62,14 +98,25 @@ impl HedgeTimer {
 pub(crate) struct HedgePolicy {
     min_delay: Duration,
     latencies: [AverageLatency; 4],
-    budget: u32,
+    pub(crate) upload_budget: UploadBudget,
+    fetch_budget: u32,
     /// The size of the fetches that were sent as hedges and are unanswered.
     pub(crate) hedged_fetch_bytes: usize,
 }
 
 impl HedgePolicy {
     pub(crate) fn new(min_delay: Duration) -> Self {
-        Self { min_delay, latencies: Default::default(), budget: MAX_BUDGET, hedged_fetch_bytes: 0 }
+        let upload_budget = UploadBudget {
+            hedge_count: UploadBudget::IDLE_HEDGE_COUNT,
+            update_time: Instant::now(),
+        };
+        Self {
+            min_delay,
+            latencies: Default::default(),
+            upload_budget,
+            fetch_budget: MAX_BUDGET,
+            hedged_fetch_bytes: 0,
+        }
     }
 
     pub(crate) fn get_delay(&self, transfer: Transfer) -> Duration {
@@ -80,19 +127,24 @@ impl HedgePolicy {
     pub(crate) fn record_success(&mut self, transfer: Transfer, latency: Duration) -> bool {
         let is_timely = latency < self.get_delay(transfer);
         self.latencies[transfer.get_class_index()].add_sample(latency);
-        self.budget = MAX_BUDGET.min(self.budget + 1);
+        match transfer {
+            Transfer::Upload { .. } => {
+                self.upload_budget.add_hedges(UploadBudget::HEDGES_PER_UPLOAD)
+            }
+            Transfer::Fetch { .. } => self.fetch_budget = MAX_BUDGET.min(self.fetch_budget + 1),
+        }
         is_timely
     }
 
-    pub(crate) fn refund_hedge(&mut self) {
-        self.budget = MAX_BUDGET.min(self.budget + HEDGE_COST);
+    pub(crate) fn refund_fetch_hedge(&mut self) {
+        self.fetch_budget = MAX_BUDGET.min(self.fetch_budget + HEDGE_COST);
     }
 
     /// Charges one hedge to the budget, and returns whether the budget allowed it.
-    pub(crate) fn try_charge_hedge(&mut self) -> bool {
-        let is_allowed = self.budget >= HEDGE_COST;
+    pub(crate) fn try_charge_fetch_hedge(&mut self) -> bool {
+        let is_allowed = self.fetch_budget >= HEDGE_COST;
         if is_allowed {
-            self.budget -= HEDGE_COST;
+            self.fetch_budget -= HEDGE_COST;
         }
         is_allowed
     }
@@ -108,10 +160,10 @@ mod tests {
     fn count_hedges(request_count: u32, do_hedges_win: bool) -> u32 {
         let mut policy = HedgePolicy::new(LATENCY);
         let hedges = (0..request_count).filter(|_| {
-            let is_hedged = policy.try_charge_hedge();
+            let is_hedged = policy.try_charge_fetch_hedge();
             policy.record_success(TRANSFER, LATENCY);
             if is_hedged && do_hedges_win {
-                policy.refund_hedge();
+                policy.refund_fetch_hedge();
             }
             is_hedged
         });
@@ -126,5 +178,20 @@ mod tests {
     #[test]
     fn winning_hedges_are_not_limited() {
         assert_eq!(count_hedges(10_000, true), 10_000);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_client_cannot_save_upload_hedges_for_a_stall() {
+        let mut policy = HedgePolicy::new(LATENCY);
+        let mut hedge_counts = [0, 0];
+        // Four uploads a second: an hour without a slow one, and then a minute of only slow ones.
+        for index in 0..4 * 3660 {
+            while index >= 4 * 3600 && policy.upload_budget.try_charge_hedge() {
+                hedge_counts[usize::from(index > 4 * 3600)] += 1;
+            }
+            policy.record_success(Transfer::Upload { byte_count: 40_000 }, LATENCY);
+            tokio::time::advance(Duration::from_millis(250)).await;
+        }
+        assert_eq!(hedge_counts, [2, 11]);
     }
 }

@@ -80,8 +80,9 @@ impl Placement {
         }
     }
 
-    /// Returns a coded group if `filter` allows one, unless a replicated group has fewer unavailable
-    /// members. Slow members do not count, because copies would double the load of busy disks.
+    /// Returns a coded group if `filter` allows one, unless it lacks a quorum or space and a
+    /// replicated group has fewer unusable members. Copies double the bytes on the disks, so neither
+    /// one failed member nor any number of slow or silent ones is a reason for them.
     pub(crate) fn choose_group(
         &mut self,
         map: &ClusterMap,
@@ -89,17 +90,25 @@ impl Placement {
         filter: GroupFilter<'_>,
     ) -> Option<StorageGroupId> {
         self.update_rankings(map);
-        let count_unavailable_members = |id: &StorageGroupId| {
+        let count_unusable_members = |id: &StorageGroupId| {
             count_members(&map.storage_groups[id], |node| {
-                peers.get_health(map, node).is_unavailable()
+                filter.excluded_nodes.contains(&node)
+                    || peers.get_confirmed_health(map, node).is_unavailable()
             })
         };
+        let is_usable = |id| {
+            let group = &map.storage_groups[&id];
+            let spare_count = group.scheme.member_count() - group.scheme.quorum_count();
+            let max_count = if group.pressure == SpacePressure::Full { 0 } else { spare_count };
+            count_unusable_members(&id) <= max_count
+        };
         let coded = filter.allow_coding.then(|| self.choose_in_scheme(map, peers, filter, true));
-        match coded.flatten() {
-            Some(id) if count_unavailable_members(&id) == 0 => Some(id),
-            coded => (coded.into_iter().chain(self.choose_in_scheme(map, peers, filter, false)))
-                .min_by_key(count_unavailable_members),
+        let coded = coded.flatten();
+        if coded.is_some_and(is_usable) {
+            return coded;
         }
+        let replicated = self.choose_in_scheme(map, peers, filter, false);
+        coded.into_iter().chain(replicated).min_by_key(count_unusable_members)
     }
 
     /// Returns the members of the preferred and reserve groups.

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use piecelog_proto::log::{FileStatus, GetFileStatus};
 use piecelog_proto::publication::MAX_POLL_TIMEOUT;
-use piecelog_proto::{FileKey, GroupId, NodeId, Request, Result};
+use piecelog_proto::{FileKey, GroupId, Request, Result};
 use piecelog_rpc::{ClusterRouter, compute_backoff};
 use piecelog_runtime::sync::Mutex;
 use piecelog_runtime::{Environment, Task};
@@ -15,7 +15,7 @@ use crate::config::watch_config;
 use crate::hedge::HedgePolicy;
 use crate::lease::LeaseTable;
 use crate::observed_versions::ObservedVersions;
-use crate::peers::{Health, PeerTable};
+use crate::peers::PeerTable;
 use crate::placement::Placement;
 use crate::upload_window::UploadWindow;
 
@@ -79,12 +79,6 @@ impl Session {
         let status = self.query_group(file.group, &request).await?;
         self.observe_version(file, status.version);
         Ok(status)
-    }
-
-    /// Records that a hedge has completed before `slow_nodes` answered the original request.
-    pub(crate) fn record_won_hedge(&self, slow_nodes: impl IntoIterator<Item = NodeId>) {
-        self.hedge_policy.lock().refund_hedge();
-        slow_nodes.into_iter().for_each(|node| self.peers.lock().record_health(node, Health::Slow));
     }
 
     /// Backs off in proportion to the time since `start_time`. A map newer than `map_version` ends

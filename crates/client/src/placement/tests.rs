@@ -2,6 +2,7 @@ use std::collections::BTreeSet;
 
 use piecelog_proto::Epoch;
 use piecelog_proto::cluster::{NodeInfo, NodeRoles, Redundancy, RedundancyScheme};
+use piecelog_rpc::ConnectionState;
 
 use super::*;
 use crate::peers::Health;
@@ -87,17 +88,18 @@ fn both_schemes_together_need_twelve_connections() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn large_pieces_are_replicated_while_a_member_is_unavailable_but_not_while_it_is_slow() {
+async fn large_pieces_are_replicated_only_while_two_members_have_failed() {
     let (mut map, (mut placement, mut peers)) = (create_map(6), create_placement());
-    for (health, expected) in [
-        (Health::Slow, CODED_GROUP),
-        (Health::Failed, REPLICATED_GROUP),
-        (Health::Silent, REPLICATED_GROUP),
-        (Health::Healthy, CODED_GROUP),
-    ] {
-        peers.record_health(NodeId(5), health);
+    for node in [4, 5].map(NodeId) {
+        peers.record_health(node, Health::Slow);
+        peers.record_connection(node, ConnectionState::Silent);
+    }
+    assert_eq!(placement.choose_group(&map, &peers, LARGE_PIECE), Some(CODED_GROUP));
+    for (node, expected) in [(4, CODED_GROUP), (5, REPLICATED_GROUP)] {
+        peers.record_health(NodeId(node), Health::Failed);
         assert_eq!(placement.choose_group(&map, &peers, LARGE_PIECE), Some(expected));
     }
+    peers = PeerTable::default();
     let hedge_filter = GroupFilter { excluded_nodes: &[NodeId(4), NodeId(5)], ..LARGE_PIECE };
     assert_eq!(placement.choose_group(&map, &peers, hedge_filter), Some(REPLICATED_GROUP));
 

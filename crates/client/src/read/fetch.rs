@@ -56,7 +56,8 @@ pub(crate) async fn fetch_fragments(
         });
     }
     for request in fetch.requests.iter().filter(|request| request.was_hedged) {
-        session.record_won_hedge([request.batch.node]);
+        session.hedge_policy.lock().refund_fetch_hedge();
+        session.peers.lock().record_slow_fetch(request.batch.node);
     }
     Ok(fetch.planner.into_data())
 }
@@ -146,19 +147,20 @@ impl Fetch<'_> {
                 let latency = timer.start_time.elapsed();
                 let is_timely = self.session.hedge_policy.lock().record_success(transfer, latency);
                 if was_hedged && self.planner.is_superseded(batch) {
-                    self.session.record_won_hedge([]);
+                    self.session.hedge_policy.lock().refund_fetch_hedge();
                 } else if is_timely {
-                    // One late response must not take a node's share of a scan away for seconds.
-                    self.session.peers.lock().record_health(batch.node, Health::Healthy);
+                    self.session.peers.lock().record_timely_fetch(batch.node);
                 }
             }
             Err(RpcError::Failed(error)) if error.kind == ErrorKind::PermissionDenied => {
                 return Err(error.clone());
             }
             Err(error) => {
-                let health =
-                    if *error == RpcError::Overloaded { Health::Slow } else { Health::Failed };
-                self.session.peers.lock().record_health(batch.node, health);
+                let mut peers = self.session.peers.lock();
+                match error {
+                    RpcError::Overloaded => peers.record_slow_fetch(batch.node),
+                    _ => peers.record_health(batch.node, Health::Failed),
+                }
                 self.last_error = Some(error.clone());
             }
         }
@@ -175,7 +177,7 @@ impl Fetch<'_> {
             let mut policy = self.session.hedge_policy.lock();
             let is_suspected = peers.get_health(self.map, batch.node).is_suspected();
             (is_suspected || policy.hedged_fetch_bytes < MAX_HEDGED_BYTES)
-                && policy.try_charge_hedge()
+                && policy.try_charge_fetch_hedge()
         });
         *was_hedged |= has_hedges && !*is_hedge;
         if Instant::now() >= retry_time {

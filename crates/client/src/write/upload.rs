@@ -3,6 +3,10 @@
 //! A failed or slow [attempt] is followed by another, in any group. The piece has a different ID in
 //! each group that is tried, so one ID never names both a copy and a shard. The IDs that lose are
 //! settled without a commit, and their data is reclaimed.
+//!
+//! An overload must not multiply the bytes. A slow upload is therefore repeated at no charge only
+//! where a new upload would go, away from nodes that have failed or lost against a hedge. Any other
+//! repetition is a hedge, and needs the client's small budget.
 
 mod attempt;
 mod transport;
@@ -38,6 +42,14 @@ const MIN_IMAGE_HEDGE_DELAY: Duration = Duration::from_millis(500);
 const MAX_PREFERENCE_DURATION: Duration = Duration::from_secs(15);
 /// The least `timeout` of `ConnectionPool::probe_connection`, otherwise the hedge delay.
 const MIN_SILENCE_TIMEOUT: Duration = Duration::from_millis(100);
+/// A request that was refused as `Overloaded` is sent again once the age of its attempt has doubled,
+/// within these limits.
+const MIN_RESEND_DELAY: Duration = Duration::from_millis(50);
+const MAX_RESEND_DELAY: Duration = Duration::from_secs(1);
+/// A member counts as failed once it is this much slower than another that was timely, and at least
+/// by the multiple of the hedge delay.
+const MIN_MEMBER_TIMEOUT: Duration = Duration::from_secs(2);
+const MEMBER_TIMEOUT_FACTOR: u32 = 4;
 
 /// A piece that survives the loss of any one node (I1). It may be committed until this is dropped.
 pub(crate) struct DurablePiece {
@@ -81,9 +93,12 @@ pub(super) async fn upload_without_permit(
         attempts: SmallVec::new(),
         full_nodes: Vec::new(),
         last_error: None,
+        resend_time: None,
     };
     loop {
         let map = session.router.get_map();
+        let watched_nodes = session.peers.lock().take_watched_nodes();
+        upload.probe_connections(&map, &watched_nodes);
         let allow_any_group = !upload.full_nodes.is_empty()
             || start_time.elapsed() >= MAX_PREFERENCE_DURATION.min((deadline - start_time) / 4);
         let group = upload.choose_group(&map, &upload.full_nodes, allow_any_group);
@@ -118,6 +133,8 @@ struct Upload<'a> {
     attempts: SmallVec<[OpenAttempt<'a>; 1]>,
     full_nodes: Vec<NodeId>,
     last_error: Option<RpcError>,
+    /// When the requests that members have refused as `Overloaded` are sent again.
+    resend_time: Option<Instant>,
 }
 
 impl Upload<'_> {
@@ -132,13 +149,13 @@ impl Upload<'_> {
         self.session.placement.lock().choose_group(map, &self.session.peers.lock(), filter)
     }
 
-    fn start_attempt(&mut self, map: &ClusterMap, group: StorageGroupId) -> HedgeTimer {
+    fn start_attempt(&mut self, map: &Arc<ClusterMap>, group: StorageGroupId) -> HedgeTimer {
         let sequence_index =
             self.find_or_allocate_sequence((group, map.storage_groups[&group].scheme));
         let sequence = self.sequences[sequence_index].1.sequence;
         let piece = PieceId { group: self.lease.group, lease: self.lease.id, sequence };
-        self.probe_connections(map, &map.storage_groups[&group].current.members);
-        let mut attempt = OpenAttempt::new(self.session, map, group, piece, &self.data, self.cause);
+        let mut attempt =
+            OpenAttempt::new(self.session, map.clone(), group, piece, &self.data, self.cause);
         attempt.is_hedge = !self.attempts.is_empty();
         let timer = HedgeTimer::new(attempt.start_time, self.get_hedge_delay());
         self.attempts.push(attempt);
@@ -148,8 +165,8 @@ impl Upload<'_> {
     /// Records the state of the connections to `nodes` in the peer table. The last member's response
     /// is never awaited, so only its connection shows that it has stopped answering.
     fn probe_connections(&self, map: &ClusterMap, nodes: &[NodeId]) {
-        let timeout = MIN_SILENCE_TIMEOUT.max(self.get_hedge_delay());
         for (&node, info) in nodes.iter().filter_map(|node| map.nodes.get_key_value(node)) {
+            let timeout = MIN_SILENCE_TIMEOUT.max(self.get_hedge_delay());
             let state = self.session.router.pool().probe_connection(&info.address, timeout);
             self.session.peers.lock().record_connection(node, state);
         }
@@ -167,9 +184,13 @@ impl Upload<'_> {
         })
     }
 
-    /// Returns the index of the attempt that succeeded, or `None` once all have failed.
+    /// Returns the index of the attempt that succeeded, or `None` once all have failed or timed out.
     async fn wait_for_quorum(&mut self, mut timer: HedgeTimer) -> Result<Option<usize>> {
-        let mut timeout = std::pin::pin!(tokio::time::sleep_until(timer.due_time));
+        let mut timeout =
+            std::pin::pin!(tokio::time::sleep_until(self.deadline.min(timer.due_time)));
+        let hedge_delay = timer.due_time - timer.start_time;
+        let member_timeout = MIN_MEMBER_TIMEOUT.max(hedge_delay * MEMBER_TIMEOUT_FACTOR);
+        let mut has_timely_member = None;
         loop {
             self.attempts.retain(|attempt| attempt.state.get_progress() != Progress::Failed);
             let accepted_index =
@@ -185,24 +206,66 @@ impl Upload<'_> {
             });
             tokio::select! {
                 biased;
-                (node, error) = response => {
-                    error.map_or(Ok(()), |error| self.record_failure(node, error))?;
-                }
+                (node, error) = response => match error {
+                    None => continue,
+                    Some(error) => self.record_failure(node, error, timer.start_time)?,
+                },
                 () = &mut timeout => {
-                    self.handle_timeout();
-                    timer.postpone_expiry();
-                    timeout.as_mut().reset(timer.due_time);
+                    let now = Instant::now();
+                    if now >= self.deadline {
+                        self.abandon_attempts();
+                        return Ok(None);
+                    }
+                    if self.resend_time.take_if(|time| *time <= now).is_some() {
+                        self.attempts.iter_mut().for_each(|attempt| attempt.state.repeat_refused_requests());
+                    }
+                    if now >= timer.due_time {
+                        let oldest = &self.attempts[0];
+                        if *has_timely_member.get_or_insert(oldest.state.count_durable_slots() > 0)
+                            && now >= oldest.start_time + member_timeout
+                        {
+                            self.record_pending_members(&self.attempts[..1], Health::Failed);
+                            self.session.router.request_map_refresh(None);
+                        }
+                        self.handle_slow_attempts();
+                        timer.postpone_expiry();
+                    }
                 }
             }
+            let wake_time = self.resend_time.unwrap_or(self.deadline).min(timer.due_time);
+            timeout.as_mut().reset(wake_time.min(self.deadline));
+        }
+    }
+
+    fn abandon_attempts(&mut self) {
+        let nodes = Vec::from_iter(self.list_pending_nodes().map(|node| node.to_string()));
+        let message = format!("the nodes {} did not answer", nodes.join(", "));
+        self.last_error.get_or_insert(RpcError::Interrupted(message));
+        self.attempts.drain(..).for_each(|mut attempt| attempt.withdraw_requests());
+    }
+
+    fn list_pending_nodes(&self) -> impl Iterator<Item = NodeId> {
+        self.attempts.iter().flat_map(|attempt| attempt.state.list_pending_nodes())
+    }
+
+    fn record_pending_members(&self, attempts: &[OpenAttempt<'_>], health: Health) {
+        let mut peers = self.session.peers.lock();
+        for node in attempts.iter().flat_map(|attempt| attempt.state.list_pending_nodes()) {
+            peers.record_health(node, health);
         }
     }
 
     /// Returns an error if no retry can succeed.
-    fn record_failure(&mut self, node: NodeId, error: RpcError) -> Result<()> {
+    fn record_failure(&mut self, node: NodeId, error: RpcError, start_time: Instant) -> Result<()> {
         let router = &self.session.router;
         match &error {
             RpcError::StaleMap => router.request_map_refresh(router.get_endpoint(node).as_ref()),
-            RpcError::Overloaded => {}
+            RpcError::Overloaded if self.resend_time.is_some() => {}
+            RpcError::Overloaded => {
+                let delay = start_time.elapsed().clamp(MIN_RESEND_DELAY, MAX_RESEND_DELAY);
+                self.resend_time =
+                    Some(Instant::now() + self.session.environment.add_jitter(delay));
+            }
             _ => self.session.peers.lock().record_health(node, Health::Failed),
         }
         if let RpcError::Failed(failure) = &error {
@@ -220,7 +283,7 @@ impl Upload<'_> {
         Ok(())
     }
 
-    fn handle_timeout(&mut self) {
+    fn handle_slow_attempts(&mut self) {
         self.attempts.iter_mut().for_each(|attempt| attempt.state.resume_deferred_requests());
         // The first step against a slow member is to stop waiting for more than a quorum.
         if std::mem::replace(&mut self.goal, Progress::Quorum) == Progress::Quorum {
@@ -230,12 +293,8 @@ impl Upload<'_> {
 
     /// Starts an attempt in a group that does not depend on the nodes that have not answered.
     fn try_start_hedge(&mut self) {
-        if self.last_error == Some(RpcError::Overloaded) || Instant::now() >= self.deadline {
-            return;
-        }
         let mut excluded_nodes = self.full_nodes.clone();
-        let attempts = self.attempts.iter();
-        excluded_nodes.extend(attempts.flat_map(|attempt| attempt.state.list_unanswered_nodes()));
+        excluded_nodes.extend(self.list_pending_nodes());
         let map = self.session.router.get_map();
         self.probe_connections(&map, &excluded_nodes);
         let is_connecting =
@@ -248,12 +307,33 @@ impl Upload<'_> {
                 members.into_iter().filter(|node| !pool.is_responsive(&map.nodes[node].address)),
             );
         }
-        // After a member has failed, another attempt is a retry, which needs no budget.
-        if let Some(group) = self.choose_group(&map, &excluded_nodes, false)
-            && (self.last_error.is_some() || self.session.hedge_policy.lock().try_charge_hedge())
-        {
+        let group = self.find_better_group(&map, &excluded_nodes).or_else(|| {
+            let group = self.choose_group(&map, &excluded_nodes, false)?;
+            self.session.hedge_policy.lock().upload_budget.try_charge_hedge().then_some(group)
+        });
+        if let Some(group) = group {
             self.start_attempt(&map, group);
         }
+    }
+
+    /// Returns the group of a new upload, if each attempt depends on a node that has failed or lost
+    /// against a hedge, and that group has a quorum without suspected and `excluded_nodes`.
+    fn find_better_group(
+        &self,
+        map: &ClusterMap,
+        excluded_nodes: &[NodeId],
+    ) -> Option<StorageGroupId> {
+        let is_confirmed =
+            |node| self.session.peers.lock().get_confirmed_health(map, node).is_suspected();
+        if !self.attempts.iter().all(|attempt| attempt.state.depends_on(is_confirmed)) {
+            return None;
+        }
+        let id = self.choose_group(map, &self.full_nodes, false)?;
+        let (group, peers) = (&map.storage_groups[&id], self.session.peers.lock());
+        let usable_members = group.current.members.iter().filter(|&&node| {
+            !excluded_nodes.contains(&node) && !peers.get_health(map, node).is_suspected()
+        });
+        (usable_members.count() >= group.scheme.quorum_count()).then_some(id)
     }
 
     /// Cancels the other attempts. An unanswered request of the accepted one is still sent.
@@ -266,9 +346,10 @@ impl Upload<'_> {
         let latency = winner.start_time.elapsed();
         self.session.hedge_policy.lock().record_success(self.get_transfer(), latency);
         if winner.is_hedge {
-            let losers = self.attempts.iter();
-            self.session
-                .record_won_hedge(losers.flat_map(|loser| loser.state.list_unanswered_nodes()));
+            self.record_pending_members(&self.attempts, Health::Slow);
+        }
+        for node in winner.state.list_pending_nodes().chain(self.list_pending_nodes()) {
+            self.session.peers.lock().watch_node(node);
         }
         self.attempts.iter_mut().for_each(OpenAttempt::withdraw_requests);
         let sequence_index = self.find_or_allocate_sequence((winner.group, winner.state.scheme));

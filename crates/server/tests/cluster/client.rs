@@ -17,11 +17,11 @@ use crate::fixture::{
     TestCluster, create_spec, read_text, run_cluster, run_unstarted, wait_until_resolved,
 };
 
-const LOG_NODE_COUNT: usize = 3;
+pub const LOG_NODE_COUNT: usize = 3;
 const MAX_OPERATION_DURATION: Duration = Duration::from_millis(100);
 
 /// Runs `scenario` on a cluster whose first nodes have only the log role, and the rest only storage.
-fn run_split_cluster(
+pub fn run_split_cluster(
     storage_node_count: usize,
     scenario: impl AsyncFnOnce(&mut TestCluster, &Client, &File),
 ) {

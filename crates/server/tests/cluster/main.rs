@@ -29,6 +29,7 @@ mod namespace;
 mod operator_requests;
 mod outages;
 mod outdated_handles;
+mod overload;
 mod partial_recovery;
 mod path_races;
 mod permissions;

@@ -6,6 +6,9 @@
 //! The request for a silent member is *deferred* if the others form a quorum: it is sent only if
 //! another member fails or is slow, and otherwise left to repair. All clients' requests would else
 //! arrive at once when the member returns, whereas repair has a rate limit.
+//!
+//! An overloaded member's refusal does not end the attempt. Only that request is sent again, because
+//! a new attempt would send every member its bytes again.
 
 use piecelog_proto::cluster::{RedundancyScheme, StorageGroup};
 use piecelog_proto::{Epoch, NodeId, RpcError};
@@ -19,6 +22,8 @@ enum SlotState {
     /// The driver has yet to send the request.
     Due,
     Sent,
+    /// The member has answered `Overloaded`.
+    Refused,
     Durable,
     Failed,
 }
@@ -72,9 +77,14 @@ impl Attempt {
         match error {
             None => self.slots[slot].1 = SlotState::Durable,
             // The other members are about to seal the epoch too.
-            Some(RpcError::StaleMap) => self.change_states(SlotState::Sent, SlotState::Failed),
-            Some(_) => {
-                self.slots[slot].1 = SlotState::Failed;
+            Some(RpcError::StaleMap) => {
+                self.change_states(SlotState::Sent, SlotState::Failed);
+                self.change_states(SlotState::Refused, SlotState::Failed);
+            }
+            Some(error) => {
+                let is_refused = *error == RpcError::Overloaded;
+                self.slots[slot].1 =
+                    if is_refused { SlotState::Refused } else { SlotState::Failed };
                 self.resume_deferred_requests();
             }
         }
@@ -84,25 +94,33 @@ impl Attempt {
         self.change_states(SlotState::Deferred, SlotState::Due);
     }
 
+    pub(super) fn repeat_refused_requests(&mut self) {
+        self.change_states(SlotState::Refused, SlotState::Due);
+    }
+
     pub(super) fn get_progress(&self) -> Progress {
         let missing_count = self.scheme.quorum_count().saturating_sub(self.count_durable_slots());
-        match (missing_count, self.list_unanswered_nodes().count()) {
-            (0, 0) => Progress::Complete,
+        match (missing_count, self.list_pending_nodes().count()) {
+            (0, pending_count) if pending_count == self.count_slots(SlotState::Refused) => {
+                Progress::Complete
+            }
             (0, _) => Progress::Quorum,
-            (_, unanswered_count) if unanswered_count < missing_count => Progress::Failed,
+            (_, pending_count) if pending_count < missing_count => Progress::Failed,
             _ => Progress::Pending,
         }
     }
 
-    /// Returns whether a quorum needs an unanswered node that satisfies `predicate`.
+    /// Returns whether a quorum needs a pending node that satisfies `predicate`.
     pub(super) fn depends_on(&self, predicate: impl Fn(NodeId) -> bool) -> bool {
-        let other_count = self.list_unanswered_nodes().filter(|&node| !predicate(node)).count();
+        let other_count = self.list_pending_nodes().filter(|&node| !predicate(node)).count();
         self.count_durable_slots() + other_count < self.scheme.quorum_count()
     }
 
-    pub(super) fn list_unanswered_nodes(&self) -> impl Iterator<Item = NodeId> {
-        let slots = self.slots.iter();
-        slots.filter(|slot| matches!(slot.1, SlotState::Due | SlotState::Sent)).map(|slot| slot.0)
+    /// Returns the members that have not answered, or have answered `Overloaded`.
+    pub(super) fn list_pending_nodes(&self) -> impl Iterator<Item = NodeId> {
+        let is_pending =
+            |state| matches!(state, SlotState::Due | SlotState::Sent | SlotState::Refused);
+        self.slots.iter().filter(move |slot| is_pending(slot.1)).map(|slot| slot.0)
     }
 
     pub(super) fn count_durable_slots(&self) -> usize {
@@ -131,7 +149,7 @@ mod tests {
     use super::*;
     use crate::placement::tests::{CODED_GROUP, REPLICATED_GROUP, create_map};
 
-    const ERROR: Option<&RpcError> = Some(&RpcError::Overloaded);
+    const ERROR: Option<&RpcError> = Some(&RpcError::Refused(String::new()));
 
     fn create_attempt(group: StorageGroupId, silent_count: u64) -> Attempt {
         let get_health =
@@ -167,6 +185,21 @@ mod tests {
             assert_eq!(record_responses(group, &[ERROR; 2]), Failed);
             assert_eq!(record_responses(group, &[None, Some(&RpcError::StaleMap)]), Failed);
         }
+    }
+
+    #[test]
+    fn only_the_requests_that_overloaded_members_have_refused_are_sent_again() {
+        let mut attempt = create_attempt(CODED_GROUP, 0);
+        for slot in take_due_slots(&mut attempt) {
+            let error = (slot % 3 == 0).then_some(&RpcError::Overloaded);
+            attempt.record_response(slot, attempt.epoch, error);
+        }
+        assert_eq!((attempt.get_progress(), take_due_slots(&mut attempt)), (Pending, vec![]));
+        attempt.repeat_refused_requests();
+        assert_eq!(take_due_slots(&mut attempt), [0, 3]);
+        attempt.record_response(0, attempt.epoch, Some(&RpcError::Overloaded));
+        attempt.record_response(3, attempt.epoch, None);
+        assert_eq!(attempt.get_progress(), Complete);
     }
 
     #[test]

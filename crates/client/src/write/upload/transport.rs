@@ -1,14 +1,16 @@
 //! Sends the requests of one attempt, and receives their responses.
 
+use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 
 use bytes::Bytes;
-use piecelog_erasure::{ShardData, encode_piece};
-use piecelog_proto::checksum::compute_chunk_checksums;
-use piecelog_proto::cluster::{ClusterMap, Endpoint};
+use piecelog_erasure::EncodedPiece;
+use piecelog_proto::checksum::{ChunkChecksums, compute_chunk_checksums};
+use piecelog_proto::cluster::ClusterMap;
 use piecelog_proto::storage::{UploadCause, UploadPart};
 use piecelog_proto::{NodeId, PieceId, RpcError, StorageGroupId};
-use piecelog_rpc::{Call, poll_first_ready};
+use piecelog_rpc::{Call, Payload, poll_first_ready};
+use piecelog_runtime::DataSource;
 use tokio::time::Instant;
 
 use super::attempt::Attempt;
@@ -17,73 +19,82 @@ use crate::session::Session;
 /// An attempt with its requests. It counts toward the load of its group until it is dropped.
 pub(super) struct OpenAttempt<'a> {
     session: &'a Session,
+    map: Arc<ClusterMap>,
     pub(super) group: StorageGroupId,
     pub(super) state: Attempt,
     pub(super) start_time: Instant,
     pub(super) is_hedge: bool,
-    /// One per slot.
-    requests: Vec<SlotRequest>,
+    piece: PieceId,
+    cause: UploadCause,
+    content: Content,
+    /// The unanswered request of each slot.
+    calls: Vec<Option<Call<UploadPart>>>,
 }
 
-struct SlotRequest {
-    endpoint: Endpoint,
-    message: UploadPart,
-    payload: Bytes,
-    call: Option<Call<UploadPart>>,
+enum Content {
+    Copy(Bytes, ChunkChecksums),
+    Shards(EncodedPiece),
 }
 
 impl<'a> OpenAttempt<'a> {
     /// Prepares a copy or a shard of `data` for each member of `group`.
     pub(super) fn new(
         session: &'a Session,
-        map: &ClusterMap,
+        map: Arc<ClusterMap>,
         group: StorageGroupId,
         piece: PieceId,
         data: &Bytes,
         cause: UploadCause,
     ) -> Self {
-        let storage_group = &map.storage_groups[&group];
         let peers = session.peers.lock();
-        let state = Attempt::new(storage_group, |node| peers.get_health(map, node));
+        let state =
+            Attempt::new(&map.storage_groups[&group], |node| peers.get_connection_health(node));
         drop(peers);
-        let build_request = |node, payload, checksums, shard| {
-            let endpoint = map.get_endpoint(node).expect("the map lists every member of a group");
-            SlotRequest {
-                endpoint,
-                message: UploadPart {
-                    piece,
-                    storage_group: group,
-                    epoch: state.epoch,
-                    checksums,
-                    cause,
-                    shard,
-                },
-                payload,
-                call: None,
-            }
-        };
-        let members = storage_group.current.members.iter().copied();
-        let requests = if state.scheme.is_coded() {
-            (members.zip(encode_piece(data, state.scheme.data_count, state.scheme.parity_count)))
-                .map(|(node, ShardData { shard, data, checksums, stripe_checksums, .. })| {
-                    build_request(node, data, checksums, Some((shard, stripe_checksums)))
-                })
-                .collect()
+        let scheme = state.scheme;
+        let content = if scheme.is_coded() {
+            Content::Shards(EncodedPiece::new(data.clone(), scheme.data_count, scheme.parity_count))
         } else {
-            let checksums = compute_chunk_checksums(data);
-            members.map(|node| build_request(node, data.clone(), checksums.clone(), None)).collect()
+            Content::Copy(data.clone(), compute_chunk_checksums(data))
         };
+        let calls = (0..scheme.member_count()).map(|_| None).collect();
         session.placement.lock().get_load(group).upload_count += 1;
-        Self { session, group, state, start_time: Instant::now(), is_hedge: false, requests }
+        let start_time = Instant::now();
+        Self {
+            session,
+            map,
+            group,
+            state,
+            start_time,
+            is_hedge: false,
+            piece,
+            cause,
+            content,
+            calls,
+        }
     }
 
     pub(super) fn send_due_requests(&mut self, deadline: Instant) {
         let pool = self.session.router.pool();
         while let Some(slot) = self.state.take_due_request() {
-            let SlotRequest { endpoint, message, payload, call } = &mut self.requests[slot];
-            let payload = std::mem::take(payload);
-            *call = Some(pool.call_with_payload(endpoint, &*message, payload, deadline));
+            let endpoint = self.map.get_endpoint(self.state.get_node(slot));
+            let endpoint = endpoint.expect("the map lists every member of a group");
+            let (request, payload) = self.build_request(slot as u8);
+            self.calls[slot] = Some(pool.call_with_payload(&endpoint, &request, payload, deadline));
         }
+    }
+
+    fn build_request(&self, slot: u8) -> (UploadPart, Payload) {
+        let (payload, checksums, shard) = match &self.content {
+            Content::Copy(data, checksums) => (data.clone().into(), checksums.clone(), None),
+            Content::Shards(shards) => {
+                let (checksums, stripe_checksums) = shards.list_checksums(slot);
+                let payload = shards.list_buffers(slot).map(DataSource::Memory).collect();
+                (payload, checksums, Some((shards.get_shard(slot), stripe_checksums)))
+            }
+        };
+        let Self { piece, group: storage_group, cause, .. } = *self;
+        let epoch = self.state.epoch;
+        (UploadPart { piece, storage_group, epoch, checksums, cause, shard }, payload)
     }
 
     /// Records the next response in `state`, and returns its sender and its error.
@@ -91,18 +102,19 @@ impl<'a> OpenAttempt<'a> {
         &mut self,
         context: &mut Context<'_>,
     ) -> Poll<(NodeId, Option<RpcError>)> {
-        let requests = self.requests.iter_mut().enumerate();
-        let calls = requests.filter_map(|(slot, request)| Some((slot, request.call.as_mut()?)));
+        let calls = self.calls.iter_mut().enumerate();
+        let calls = calls.filter_map(|(slot, call)| Some((slot, call.as_mut()?)));
         let (slot, result) = ready!(poll_first_ready(calls, context));
-        let (request, error) = (&mut self.requests[slot], result.err());
-        request.call = None;
-        self.state.record_response(slot, request.message.epoch, error.as_ref());
+        let error = result.err();
+        self.calls[slot] = None;
+        let epoch = self.map.storage_groups[&self.group].current.epoch;
+        self.state.record_response(slot, epoch, error.as_ref());
         Poll::Ready((self.state.get_node(slot), error))
     }
 
     /// Cancels the requests that have not left the client yet.
     pub(super) fn withdraw_requests(&mut self) {
-        for call in self.requests.drain(..).filter_map(|request| request.call) {
+        for call in self.calls.drain(..).flatten() {
             call.withdraw();
         }
     }
