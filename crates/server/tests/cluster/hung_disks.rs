@@ -345,7 +345,7 @@ fn the_status_reports_unreadable_pieces_until_the_disks_with_the_identities_retu
 #[test]
 fn the_status_reports_the_pieces_of_lost_disks_until_their_file_is_removed() {
     run_with_storage_nodes(3, async |cluster, client, file| {
-        append_pieces(file, 32).await;
+        append_pieces_to_second_disks(cluster, file).await;
         lose_second_disks(cluster, client, &[3, 4, 5]).await;
         assert_loss_is_reported(client).await;
         client.remove("/grid").await.unwrap();

@@ -94,8 +94,10 @@ impl Attempt {
         self.change_states(SlotState::Deferred, SlotState::Due);
     }
 
+    /// Failed members are asked again too, because they may recover before the overloaded ones.
     pub(super) fn repeat_refused_requests(&mut self) {
         self.change_states(SlotState::Refused, SlotState::Due);
+        self.change_states(SlotState::Failed, SlotState::Due);
     }
 
     pub(super) fn get_progress(&self) -> Progress {
@@ -188,10 +190,10 @@ mod tests {
     }
 
     #[test]
-    fn only_the_requests_that_overloaded_members_have_refused_are_sent_again() {
+    fn only_unsuccessful_requests_are_sent_again_after_a_refusal() {
         let mut attempt = create_attempt(CODED_GROUP, 0);
         for slot in take_due_slots(&mut attempt) {
-            let error = (slot % 3 == 0).then_some(&RpcError::Overloaded);
+            let error = [Some(&RpcError::Overloaded), None, None, ERROR, None, None][slot];
             attempt.record_response(slot, attempt.epoch, error);
         }
         assert_eq!((attempt.get_progress(), take_due_slots(&mut attempt)), (Pending, vec![]));
