@@ -64,6 +64,7 @@ Each entry has a problem, the options with their numbers, and the choice.
 - [Verifying reads without trusting the servers](decisions/verification.md)
 - [The versioned index](decisions/versioned-index.md)
 - [Reuse in place](decisions/volumes.md)
+- [Write-back under delegations](decisions/write-back.md)
 - [The write path under load](decisions/write-path.md)
 
 ## Measurements

@@ -1,6 +1,7 @@
 //! The checkers. Each reports only what no correct cluster could have produced.
 
 mod availability;
+mod buffered_writes;
 mod conditions;
 mod content;
 mod file_history;
@@ -96,6 +97,7 @@ pub fn check_history(history: &[Entry], options: &CheckOptions) -> CheckReport {
     operations.sort_by_key(|operation| operation.start_us);
 
     let mut report = count_outcomes(&operations);
+    buffered_writes::extract_and_check_files(&mut operations, &options, &mut report);
     let files = split_files(&operations);
     for file in &files {
         let options = CheckOptions { retention: retention::find_policy(file, &options), ..options };

@@ -88,6 +88,13 @@ pub enum Call {
     Append {
         data: Data,
     },
+    /// A write through write-back, at `offset` or else at the end of the file. It may be lost until a
+    /// later `Sync` of its handle succeeds.
+    BufferedWrite {
+        offset: Option<u64>,
+        data: Data,
+    },
+    Sync,
     Truncate {
         size: u64,
     },
@@ -236,6 +243,8 @@ impl Call {
             Self::Write { if_unchanged_since: None, .. } => "write",
             Self::Write { .. } => "conditional_write",
             Self::Append { .. } => "append",
+            Self::BufferedWrite { .. } => "buffered_write",
+            Self::Sync => "sync",
             Self::Truncate { .. } => "truncate",
             Self::Replace { .. } => "replace",
             Self::Restore { .. } => "restore",

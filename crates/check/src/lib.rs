@@ -21,4 +21,4 @@ pub use history::{
 };
 pub use recorder::Recorder;
 pub use report::{CheckReport, InterfaceCounts, Promise, Violation};
-pub use workload::{WorkloadOptions, read_back, run_client};
+pub use workload::{WorkloadOptions, read_back, run_buffered_client, run_client};

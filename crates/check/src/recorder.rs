@@ -133,6 +133,10 @@ pub(crate) struct RunningOperation<'a> {
 }
 
 impl RunningOperation<'_> {
+    pub(crate) fn set_outcome(mut self, outcome: Outcome) {
+        self.outcome = Some(outcome);
+    }
+
     pub(crate) fn finish(mut self, result: Result<Reply, &Error>) {
         self.outcome = Some(match result {
             Ok(reply) => Outcome::Ok(reply),

@@ -2,6 +2,7 @@
 //!
 //! All randomness comes from the environment, so a simulation seed reproduces the workload.
 
+mod buffered_writes;
 mod names;
 mod publication;
 mod reads;
@@ -18,6 +19,7 @@ use rand::prelude::*;
 use tokio::time::Instant;
 
 use crate::{Call, Interface, Operation, Outcome, Recorder, Reply, Selector};
+pub use buffered_writes::run_buffered_client;
 use reads::HeldPin;
 
 /// Exceeds the size of every file of the workload.

@@ -88,6 +88,7 @@ impl Client {
     /// Ends the client's leases, which releases its pins and uncommitted pieces at once instead of
     /// after the lease timeout. Later writes and pins fail.
     pub async fn close(&self) {
+        let _ = timeout(CLOSE_TIMEOUT, self.session.delegations.release_delegations()).await;
         self.session.leases.close_leases(Instant::now() + CLOSE_TIMEOUT).await;
     }
 

@@ -29,6 +29,7 @@ mod selector;
 mod session;
 mod upload_window;
 mod write;
+mod write_back;
 
 pub use bytes::{BufMut, Bytes};
 pub use client::Client;
@@ -59,3 +60,4 @@ pub use selector::parse_selector;
 pub use write::{
     AppendResult, StagedData, Transaction, TransactionMode, WriteData, WriteRange, count_rows,
 };
+pub use write_back::{BufferedFile, MAX_BUFFERED_CALL_BYTES, WriteBackStatistics};

@@ -35,6 +35,14 @@ impl RequiredLocks {
         self.0.is_empty()
     }
 
+    pub(crate) fn has_holder(&self, holder: &LockHolder) -> bool {
+        self.0.iter().any(|other| Arc::ptr_eq(&other.0, &holder.0))
+    }
+
+    pub(crate) fn has_same_holders(&self, other: &Self) -> bool {
+        self.0.len() == other.0.len() && self.0.iter().all(|holder| other.has_holder(holder))
+    }
+
     /// Fails with `Fenced` if one of the locks was revoked before this call.
     pub async fn confirm_locks(&self) -> Result<()> {
         let mut renewed_leases = Vec::new();

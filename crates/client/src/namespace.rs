@@ -223,7 +223,8 @@ impl Client {
         {
             // The answer raises the minimum of later stale reads to a state that follows the rename.
             let minimum = MinimumState { rename_revision, ..Default::default() };
-            let request = GetFileStatus { file, consistency: Consistency::Stale(minimum) };
+            let request =
+                GetFileStatus { file, consistency: Consistency::Stale(minimum), token: None };
             match self.session.query_group(file.group, &request).await {
                 Err(error) if error.kind == ErrorKind::NotFound => {}
                 status => {

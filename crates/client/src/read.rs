@@ -250,7 +250,8 @@ impl File {
     /// Directs later requests to the leader, if there is one. Any replica resolves a version
     /// number, and one that lags or is cut off keeps naming pieces that have been reclaimed.
     async fn locate_leader(&self, deadline: Instant) {
-        let request = GetFileStatus { file: self.key, consistency: Consistency::Linearizable };
+        let request =
+            GetFileStatus { file: self.key, consistency: Consistency::Linearizable, token: None };
         let deadline = deadline.min(Instant::now() + LEADER_SEARCH_TIMEOUT);
         let _ = self.session.router.call_group(self.key.group, &request, deadline).await;
     }

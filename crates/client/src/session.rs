@@ -18,12 +18,14 @@ use crate::observed_versions::ObservedVersions;
 use crate::peers::PeerTable;
 use crate::placement::Placement;
 use crate::upload_window::UploadWindow;
+use crate::write_back::DelegationTable;
 
 pub(crate) struct Session {
     pub(crate) environment: Environment,
     pub(crate) router: ClusterRouter,
     pub(crate) options: ClientOptions,
     pub(crate) leases: LeaseTable,
+    pub(crate) delegations: DelegationTable,
     /// Code that holds several of the next three locks acquires them in this order.
     pub(crate) placement: Mutex<Placement>,
     pub(crate) peers: Mutex<PeerTable>,
@@ -40,6 +42,7 @@ impl Session {
         Self {
             _config_watcher: options.config_path.clone().map(watch_path),
             leases: LeaseTable::new(router.clone(), options.clone()),
+            delegations: DelegationTable::default(),
             hedge_policy: Mutex::new(HedgePolicy::new(options.min_hedge_delay)),
             placement: Mutex::new(Placement::new(environment.create_rng())),
             peers: Mutex::default(),
@@ -74,8 +77,9 @@ impl Session {
         file: FileKey,
         allow_stale: bool,
     ) -> Result<FileStatus> {
-        let request =
-            GetFileStatus { file, consistency: self.get_consistency(file, false, allow_stale) };
+        let token = if allow_stale { None } else { self.delegations.commit_buffer(file).await? };
+        let consistency = self.get_consistency(file, false, allow_stale);
+        let request = GetFileStatus { file, consistency, token };
         let status = self.query_group(file.group, &request).await?;
         self.observe_version(file, status.version);
         Ok(status)

@@ -21,6 +21,7 @@ from mount_actor import MountActor
 from poller import poll_latest_version, write_polled_file
 from publisher import run_publisher
 from python_actor import PythonActor
+from write_back_actor import WriteBackActor
 
 import piecelog
 
@@ -33,6 +34,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--clock-offset-us", type=int, help="added to the monotonic clock")
     parser.add_argument("--time-server", help="replaces the monotonic clock")
     parser.add_argument("--mount", type=Path, help="a symbolic link to the mount point")
+    parser.add_argument("--write-back-mount", type=Path, help="the same with --write-back")
     parser.add_argument("--gateway", type=Path, action="append", help="a file with its URL")
     parser.add_argument("--mean-pause-seconds", type=float, required=True)
     parser.add_argument("--timeout-seconds", type=float, required=True)
@@ -68,7 +70,13 @@ def create_actors(interface: str, workload: Workload, arguments: argparse.Namesp
         classes = [MountActor] * 4 + [LockActor] * 2
         settings = workload, arguments.mount, arguments.lease_timeout_us
         other_actor = PythonActor(workload, arguments.timeout_seconds)
-        return [*(create(*settings) for create in classes), DirectoryActor(*settings, other_actor)]
+        actors: list[Actor] = [create(*settings) for create in classes]
+        actors.append(DirectoryActor(*settings, other_actor))
+        settings = workload, arguments.write_back_mount, arguments.lease_timeout_us
+        return [
+            *actors,
+            WriteBackActor(*settings, PythonActor(workload, arguments.timeout_seconds)),
+        ]
     return [
         create_http_actor(workload, arguments.gateway, arguments.timeout_seconds) for _ in range(3)
     ]

@@ -123,23 +123,6 @@ class MountActor(Actor):
             return "Unavailable" if name in ("read", "stat", "lookup") else "OutcomeUnknown"
         return "InvalidArgument"
 
-    @contextmanager
-    def record_call(self, path: str, call: Json, opened_us: int = 0) -> Iterator[Operation]:
-        """A kill of the mount makes the descriptors of a locked file stale, which is no expiry."""
-        with super().record_call(path, call, opened_us) as operation:
-            try:
-                yield operation
-            except OSError as error:
-                [fields] = [{}] if isinstance(call, str) else call.values()
-                if (
-                    error.errno == errno.ESTALE
-                    and fields.get("selector") == "latest"
-                    and any(file.path == path and file.lock_kind for file in self.workload.files)
-                    and any(self.mount_path.parent.glob("*.killed"))
-                ):
-                    raise OSError(errno.EIO, "a kill of the mount has ended a lock") from error
-                raise
-
     def get_local_path(self, path: str, selector: int | str | None = None) -> str:
         return f"{self.mount_path}{path}" + ("" if selector is None else f"@{selector}")
 

@@ -127,7 +127,10 @@ impl InterfaceRecorder {
 fn list_services(interfaces: &[InterfaceName]) -> impl Iterator<Item = (ServiceKind, &str)> {
     interfaces.iter().flat_map(|interface| match interface {
         InterfaceName::Python => Vec::new(),
-        InterfaceName::Mount => vec![(ServiceKind::Mount, "--mount")],
+        InterfaceName::Mount => vec![
+            (ServiceKind::Mount, "--mount"),
+            (ServiceKind::WriteBackMount, "--write-back-mount"),
+        ],
         InterfaceName::Http => vec![(ServiceKind::Gateway, "--gateway"); GATEWAY_COUNT],
     })
 }

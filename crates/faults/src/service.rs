@@ -31,6 +31,7 @@ pub struct ServiceOptions {
 #[derive(Clone, Copy, Debug)]
 pub enum ServiceKind {
     Mount,
+    WriteBackMount,
     Gateway,
 }
 
@@ -105,11 +106,14 @@ impl Service {
         let mut command = cli.create_command(&format!("--timeout {}ms", timeout.as_millis()));
         command.stderr(File::options().create(true).append(true).open(log_path)?);
         match self.kind {
-            ServiceKind::Mount => {
+            ServiceKind::Mount | ServiceKind::WriteBackMount => {
                 let directory =
                     self.endpoint_path.with_extension(self.mount_points.len().to_string());
                 fs::create_dir(&directory)?;
                 command.arg("mount").arg(&directory);
+                command.args(
+                    matches!(self.kind, ServiceKind::WriteBackMount).then_some("--write-back"),
+                );
                 command
                     .args((!rustix::process::geteuid().is_root()).then_some("--allow-cached-size"));
                 self.mount_points.push(directory);

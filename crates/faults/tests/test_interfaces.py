@@ -100,6 +100,7 @@ def test_promises_hold_through_every_interface(history):
     assert any(
         operation.get("is_final") for operation, _, _ in list_successes(history, "rust", "read")
     )
+    assert report["outcome_counts"]["buffered_write"]["Ok"] > 0
     for interface in INTERFACES:
         counts = report["interface_counts"][interface]
         assert counts["read_count"] > 0

@@ -1,6 +1,7 @@
 //! The FUSE mount, through which unmodified programs use the store.
 //!
-//! - Each `write(2)` is one durable version, even if the kernel splits it (`writer`).
+//! - Each `write(2)` is one durable version, even if the kernel splits it (`writer`). With
+//!   `--write-back`, the client's `BufferedFile` may instead commit it later, together with others.
 //! - A read-only descriptor is one pinned version, with a page cache of its own (`nodes`).
 //! - Any other descriptor reads the latest version, even where the kernel sends no request (`read_guard`).
 //! - Advisory locks hold across the cluster (`locks`).

@@ -50,6 +50,8 @@ pub(crate) enum OpenPart {
     /// Replaces `File` if the open cannot continue.
     Lost,
     Failure,
+    /// Present once the open has buffered a write. It is true while any is uncommitted or lost.
+    Buffer,
     Write {
         thread_id: u32,
     },

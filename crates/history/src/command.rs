@@ -10,6 +10,7 @@ use bytes::Bytes;
 use piecelog_proto::cluster::{CounterSkip, RetentionPolicy};
 use piecelog_proto::codec::compact;
 use piecelog_proto::gateway::AddTimedPin;
+use piecelog_proto::log::delegations::{AcquireDelegation, ReleaseDelegation};
 use piecelog_proto::log::inline::StorePack;
 use piecelog_proto::log::locks::{InheritLocks, ProbeSharedFlock, ReclaimLocks, SetLock};
 use piecelog_proto::log::pins::PinId;
@@ -135,6 +136,10 @@ pub enum Command {
     /// Gives [`Output::Tagged`], or [`Output::Pending`] if an exclusive `flock` is held.
     ProbeSharedFlock(ProbeSharedFlock),
     InheritLocks(InheritLocks),
+    /// Gives [`Output::Pinned`], but pins nothing.
+    AcquireDelegation(AcquireDelegation),
+    /// Also revokes a delegation.
+    ReleaseDelegation(ReleaseDelegation),
 }
 
 /// A commit whose record has no pieces, and whose runs refer to `data` as piece 0.

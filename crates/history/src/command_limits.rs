@@ -6,6 +6,7 @@ use std::ops::Range;
 
 use piecelog_proto::gateway::AddTimedPin;
 use piecelog_proto::limits::MAX_SETTLED_RANGES;
+use piecelog_proto::log::delegations::AcquireDelegation;
 use piecelog_proto::log::inline::MAX_INLINE_BYTES;
 use piecelog_proto::log::locks::{InheritLocks, ReclaimLocks, SetLock};
 use piecelog_proto::log::{AcquirePin, Change, Commit, VersionSelector};
@@ -47,6 +48,7 @@ impl Command {
                 validate_tag_name(name).and(check_settled(&header.settled))
             }
             Self::SetLock(SetLock { header, .. })
+            | Self::AcquireDelegation(AcquireDelegation { header, .. })
             | Self::InheritLocks(InheritLocks { header, .. })
             | Self::ReclaimLocks(ReclaimLocks { header, .. })
             | Self::SetRetention(SetRetention { header, .. })

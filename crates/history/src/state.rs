@@ -2,6 +2,7 @@
 
 mod clones;
 mod costs;
+mod delegations;
 mod digest;
 mod image_inputs;
 mod inline_writes;
@@ -27,6 +28,7 @@ use std::ops::RangeInclusive;
 use imbl::{OrdMap, OrdSet};
 use piecelog_proto::cluster::RetentionPolicy;
 use piecelog_proto::log::VersionSelector;
+use piecelog_proto::log::delegations::DelegationToken;
 use piecelog_proto::{FileId, GroupId, Result, RpcError, format_error};
 use rangemap::RangeInclusiveSet;
 use triomphe::Arc;
@@ -50,6 +52,7 @@ pub struct LogState {
     file_count: u64,
     /// The IDs of deleted files, which a delayed command must not create again.
     tombstones: Arc<RangeInclusiveSet<u64>>,
+    delegations: OrdMap<FileId, DelegationToken>,
     /// By deadline.
     timers: OrdSet<(u64, Timer)>,
     has_maintenance_backlog: bool,
@@ -64,6 +67,7 @@ impl LogState {
             files: OrdMap::new(),
             file_count: 0,
             tombstones: Arc::default(),
+            delegations: OrdMap::new(),
             timers: OrdSet::new(),
             has_maintenance_backlog: false,
             busy_files: BusyFiles::default(),
@@ -98,6 +102,7 @@ impl LogState {
 
     /// Like [`Self::apply`], but may leave work that no query depends on.
     pub fn begin_command(&mut self, command: Command) -> Result<Output, RpcError> {
+        self.check_delegation(&command)?;
         self.context.budget = Budget(self.context.options.maintenance_budget);
         match command {
             Command::CreateFile { file, retention } => self.create_file(file, retention),
@@ -140,6 +145,8 @@ impl LogState {
             Command::JoinCollectiveTag(request) => return self.join_collective_tag(&request),
             Command::RemoveTag(request) => return self.remove_tag(&request),
             Command::SetLock(request) => return self.set_lock(&request),
+            Command::AcquireDelegation(request) => return self.acquire_delegation(&request),
+            Command::ReleaseDelegation(request) => self.release_delegation(request),
             Command::InheritLocks(request) => return self.inherit_locks(&request),
             Command::ReclaimLocks(request) => return self.reclaim_locks(&request),
             Command::ProbeSharedFlock(request) => return self.probe_shared_flock(request.file.id),
@@ -172,6 +179,7 @@ impl LogState {
         if ids.is_empty() {
             return;
         }
+        self.remove_delegations(ids.clone());
         Arc::make_mut(&mut self.tombstones).insert(ids.start().0..=ids.end().0);
         let files = self.files.range(ids).filter(|(_, file)| !file.is_deleted);
         for id in files.map(|(&id, _)| id).collect::<Vec<_>>() {

@@ -15,6 +15,7 @@ use piecelog_service::lease_timeout::replicate_lease_timeout;
 use tokio::time::{Instant, sleep};
 
 use super::LogGroup;
+use super::delegations::DelegationTimers;
 use super::leases::{ActiveLeases, load_active_leases};
 use super::service_clock::ServiceClock;
 
@@ -33,7 +34,7 @@ const BACKLOG_COMMAND_INTERVAL: Duration = Duration::from_millis(2);
 const MAX_CLOCK_COMMAND_COUNT: u32 = 8;
 
 pub(super) struct LeaderState {
-    term: u64,
+    pub term: u64,
     start_time: Instant,
     pub clock: ServiceClock,
     /// When `AdvanceClock` was last proposed in this term.
@@ -41,6 +42,7 @@ pub(super) struct LeaderState {
     /// The wall time that the next command would get, or 0 if that is unknown.
     clock_unix_ms: u64,
     pub leases: ActiveLeases,
+    pub delegations: DelegationTimers,
 }
 
 impl LeaderState {
@@ -100,6 +102,7 @@ impl LogGroup {
             clock_time: None,
             clock_unix_ms: 0,
             leases: load_active_leases(&state),
+            delegations: DelegationTimers::new(Duration::from_millis(state.get_clock_ms())),
         });
     }
 

@@ -9,6 +9,7 @@ mod admission;
 mod commands;
 mod commits;
 mod dead_chunk_queue;
+mod delegations;
 mod group;
 mod index_changes;
 mod inline_writes;
@@ -76,6 +77,7 @@ impl LogService {
         routes.add_queries();
         routes.add_long_polls();
         routes.add_pin_requests();
+        routes.add_delegation_requests();
     }
 
     /// Starts to serve `group`.

@@ -38,6 +38,8 @@ struct Query<R: Request> {
     /// Sees a response together with the state that gave it.
     on_success: fn(&LogGroup, &LogState, &R, &R::Response),
     is_from_node: bool,
+    /// Follows the quorum check of a request that may need the buffered writes of a delegation.
+    check_delegation: fn(&LogState, &R) -> Result<(), RpcError>,
 }
 
 impl<R: Request> Query<R> {
@@ -47,6 +49,7 @@ impl<R: Request> Query<R> {
             find_costly_file: |_, _| None,
             on_success: |_, _, _, _| {},
             is_from_node: false,
+            check_delegation: |_, _| Ok(()),
         }
     }
 
@@ -116,11 +119,15 @@ impl LogGroup {
         query: Query<R>,
         responder: Responder<R>,
     ) {
-        self.replica.clone().request_read_barrier(move |result| match result {
-            Ok(()) => self.evaluate_query(request, query, |_, _, _, result| {
-                responder.respond(result.map_err(RpcError::from));
-            }),
-            Err(error) => responder.respond(Err(error)),
+        self.replica.clone().request_read_barrier(move |result| {
+            match result
+                .and_then(|()| (query.check_delegation)(&self.replica.read_state(), &request))
+            {
+                Ok(()) => self.evaluate_query(request, query, |_, _, _, result| {
+                    responder.respond(result.map_err(RpcError::from));
+                }),
+                Err(error) => responder.respond(Err(error)),
+            }
         });
     }
 
@@ -191,8 +198,12 @@ fn get_file_status(
     responder: Responder<GetFileStatus>,
 ) {
     let is_sufficient = group.permits_stale_answer(request.file.id, request.consistency);
-    let query =
-        Query::<GetFileStatus>::from_cheap(|state, request| state.get_file_status(request.file.id));
+    let query = Query::<GetFileStatus> {
+        check_delegation: |state, request| {
+            state.require_undelegated(request.file.id, request.token)
+        },
+        ..Query::from_cheap(|state, request: &GetFileStatus| state.get_file_status(request.file.id))
+    };
     group.answer_locally_if(is_sufficient, request, query, responder);
 }
 
@@ -202,6 +213,10 @@ fn resolve_read(group: Arc<LogGroup>, request: ResolveRead, responder: Responder
     let is_from_node =
         responder.peer().grant.get_role() == Some(Role::Node) && request.is_background;
     let query = Query::<ResolveRead> {
+        check_delegation: |state, request| match request.selector {
+            VersionSelector::Latest => state.require_undelegated(request.file.id, None),
+            _ => Ok(()),
+        },
         is_from_node,
         evaluate: |state, request| {
             state.resolve_read(request.file.id, &request.selector, &request.ranges)
@@ -231,6 +246,10 @@ fn get_rename_revision(
 
 fn list_versions(group: Arc<LogGroup>, request: ListVersions, responder: Responder<ListVersions>) {
     let query = Query::<ListVersions> {
+        check_delegation: |state, request| match request.before {
+            None => state.require_undelegated(request.file.id, None),
+            Some(_) => Ok(()),
+        },
         find_costly_file: |_, request| Some(request.file.id),
         ..Query::from_cheap(LogState::list_versions)
     };

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::NodeId;
+use crate::{FileId, NodeId};
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
@@ -95,4 +95,7 @@ pub enum RpcError {
     /// This attempt had no effect, but the result of any earlier attempt has been discarded.
     #[error("the result of the request is no longer retained")]
     ResultExpired,
+    /// Refused because another client may have buffered writes to `file`. The caller recalls them.
+    #[error("a mount has not committed its buffered writes to the file with ID {file}")]
+    Delegated { file: FileId },
 }

@@ -5,6 +5,7 @@
 //! pin, and forbids any later commit to name the sequence.
 
 mod commit_request;
+pub mod delegations;
 pub mod inline;
 mod lease_handle;
 pub mod locks;
@@ -90,7 +91,8 @@ pub struct CloseLease {
 pub struct Commit {
     pub header: RequestHeader,
     pub file: FileKey,
-    /// The file's [`FileStatus::fence_count`] when the handle was opened.
+    /// The file's [`FileStatus::fence_count`] when the handle was opened, or a
+    /// [`delegations::DelegationToken`].
     pub fence_count: u64,
     pub change: Change,
 }
@@ -201,6 +203,9 @@ pub struct GetAppliedIndex {
 pub struct GetFileStatus {
     pub file: FileKey,
     pub consistency: Consistency,
+    /// Set by the holder of the file's delegation, after it has committed its buffer.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub token: Option<delegations::DelegationToken>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -56,7 +56,7 @@ impl VersionHints {
 
 impl RootService {
     pub(super) async fn fetch_version_hint(&self, file: FileKey) {
-        let request = GetFileStatus { file, consistency: Consistency::Linearizable };
+        let request = GetFileStatus { file, consistency: Consistency::Linearizable, token: None };
         let call = self.context.call_group(file.group, &request);
         if let Ok(Ok(status)) = timeout(STATUS_TIMEOUT, call).await {
             self.version_hints.record_version(file, status.version);

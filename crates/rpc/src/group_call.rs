@@ -10,7 +10,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use piecelog_proto::cluster::Endpoint;
-use piecelog_proto::{Error, GroupId, NodeId, Request, RpcError, format_error};
+use piecelog_proto::log::delegations::RecallDelegation;
+use piecelog_proto::{Error, FileKey, GroupId, NodeId, Request, RpcError, format_error};
 use smallvec::SmallVec;
 use tokio::time::Instant;
 
@@ -74,7 +75,36 @@ impl ClusterRouter {
         self.run_group_call(group, request, deadline, MAX_PROBE_DELAY).await
     }
 
+    /// Recalls the delegation of a file whenever that delays `request`.
     async fn run_group_call<R: Request>(
+        &self,
+        group: GroupId,
+        request: &R,
+        deadline: Instant,
+        min_probe_delay: Duration,
+    ) -> Result<R::Response, CallError> {
+        let mut may_have_applied = false;
+        loop {
+            let error = match self.send_attempts(group, request, deadline, min_probe_delay).await {
+                Ok(response) => return Ok(response),
+                Err(failure) => {
+                    may_have_applied |= failure.may_have_applied;
+                    failure.error
+                }
+            };
+            if let RpcError::Delegated { file } = error {
+                let recall = RecallDelegation { file: FileKey { group, id: file } };
+                let recall =
+                    Box::pin(self.send_attempts(group, &recall, deadline, MAX_PROBE_DELAY));
+                if recall.await.is_ok() {
+                    continue;
+                }
+            }
+            return Err(CallError { error, may_have_applied });
+        }
+    }
+
+    async fn send_attempts<R: Request>(
         &self,
         group: GroupId,
         request: &R,
@@ -182,7 +212,10 @@ impl<R: Request> GroupCall<'_, R> {
                 Err(error) => error,
             };
             match error {
-                RpcError::Failed(_) | RpcError::LeaseEnded | RpcError::ResultExpired => {
+                RpcError::Failed(_)
+                | RpcError::LeaseEnded
+                | RpcError::ResultExpired
+                | RpcError::Delegated { .. } => {
                     return Err(error);
                 }
                 RpcError::Interrupted(_) => self.was_interrupted = true,

@@ -25,6 +25,10 @@ pub struct MountCommand {
     /// Return once the store is mounted, and print the ID of the process that serves it
     #[arg(long)]
     background: bool,
+    /// Buffer the writes to a file that no other client uses, and commit them within 1 s and at fsync
+    /// and close; a failure of this machine can then lose writes that have returned
+    #[arg(long)]
+    write_back: bool,
     /// A removed option, which gives an error
     #[arg(long, hide = true)]
     batch_writes: bool,
@@ -62,6 +66,7 @@ impl MountCommand {
         let Self {
             directory,
             background,
+            write_back,
             batch_writes,
             allow_split_calls,
             allow_cached_size,
@@ -70,11 +75,15 @@ impl MountCommand {
         } = self;
         ensure!(
             !batch_writes,
-            "--batch-writes has been removed, because it could lose data; omit it, and write in \
-             larger calls, with collective MPI-IO, or in one transaction of the client library"
+            "--batch-writes has been removed, because it could lose data; omit it, or pass --write-back"
         );
-        let mount_options =
-            MountOptions { allow_split_calls, allow_cached_size, allow_other, read_only };
+        let mount_options = MountOptions {
+            allow_split_calls,
+            allow_cached_size,
+            write_back,
+            allow_other,
+            read_only,
+        };
         drop_capabilities().context("cannot drop capabilities")?;
         // SAFETY: Nothing else uses inherited descriptors.
         let predecessor = unsafe { Predecessor::adopt() }.context("cannot resume the mount")?;

@@ -28,6 +28,9 @@ impl Drop for ReleaseGuard<'_> {
 impl LockHolder {
     /// Unlocks `range`. It returns when the log group has done so, or after the client's timeout.
     pub async fn release_range(&self, range: ByteRange) {
+        // The locks of a buffered write are confirmed at its commit.
+        let delegations = &self.0.file.session.delegations;
+        delegations.commit_locked_writes(|locks| locks.has_holder(self)).await;
         self.weaken_range(range, LockMode::Unlocked).await;
     }
 

@@ -30,7 +30,7 @@ use piecelog_proto::namespace::{self, ExpectedEntry, NamespaceChange, SpecialKin
 use crate::caller::helper_threads::is_own_thread;
 use crate::caller::system_call::MAX_REQUEST_BYTES;
 use crate::dispatch::resumption::{Resumption, convert_resent_refusal, get_request_id, is_resent};
-use crate::error::Result;
+use crate::error::{Result, convert_error};
 use crate::files::Files;
 use crate::files::handles::OpenFile;
 use crate::files::writer::{WritePart, Writer};
@@ -492,10 +492,10 @@ impl AsyncFilesystem for Dispatcher {
             cached_size: self.files.find_cached_size(open_file.file.key(), number)?,
         };
         let writer = open_file.get_writer().ok_or(Errno::EBADF)?;
-        writer.write_part(bind_file, part).await.map_err(convert_refusal)?;
+        let append_end = writer.write_part(bind_file, part).await.map_err(convert_refusal)?;
         let end = offset + u64::from(length);
         self.files.record_write(open_file.file.key(), number, end).await;
-        self.files.refresh_process(&open_file, if is_append { u64::MAX } else { end }).await;
+        self.files.refresh_process(&open_file, append_end.unwrap_or(end)).await;
         Ok(length)
     }
 
@@ -512,6 +512,7 @@ impl AsyncFilesystem for Dispatcher {
             return Err(Errno::EOPNOTSUPP);
         }
         let (open_file, end) = (self.files.opens.get_item(handle)?, offset.saturating_add(length));
+        open_file.get_writer().ok_or(Errno::EBADF)?.release_delegation().await?;
         self.files
             .extend_file(&self.locks.bind_change(context.uid(), &open_file.file), end)
             .await?;
@@ -560,6 +561,7 @@ impl AsyncFilesystem for Dispatcher {
         let bound_target = self.locks.bind_change(context.uid(), &target.file);
         let copy = async {
             self.check_change(context)?;
+            target.get_writer().ok_or(Errno::EBADF)?.release_delegation().await?;
             self.files.copy_range(context.pid(), &source, range, &bound_target, target_offset).await
         };
         let byte_count = copy.await.inspect_err(|&error| {
@@ -582,6 +584,7 @@ impl AsyncFilesystem for Dispatcher {
     ) -> Result<()> {
         let open_file = self.files.opens.get_item(handle)?;
         self.files.publish_writes(context.pid(), number, &open_file).await;
+        open_file.file.commit_buffer().await.map_err(convert_error)?;
         open_file.get_writer().map_or(Ok(()), Writer::take_sync_error)
     }
 

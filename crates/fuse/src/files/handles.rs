@@ -201,6 +201,7 @@ impl Files {
     ) {
         if let Some(writer) = open_file.get_writer() {
             writer.forget_call(thread_id);
+            writer.commit_writes().await;
             self.kernel.cache.publish_writes(open_file.file.key(), number).await;
         }
     }

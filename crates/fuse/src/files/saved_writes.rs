@@ -65,6 +65,21 @@ impl SavedWrites {
         self.state.remove_values(key..=key);
     }
 
+    /// Returns the observer of a `BufferedFile`.
+    pub(crate) fn observe_buffer(&self) -> impl Fn(bool) + Send + Sync + use<> {
+        let (state, key) = (self.state.clone(), StateKey::for_open(self.handle, OpenPart::Buffer));
+        move |is_dirty| match is_dirty {
+            true => state.save_value(key, &true),
+            // The file may have been closed.
+            false => state.update_value(key, |is_dirty| *is_dirty = false),
+        }
+    }
+
+    /// Returns whether the open has uncommitted writes, or `None` if it has never buffered one.
+    pub(crate) fn find_buffer_state(&self) -> Option<bool> {
+        self.state.find_value(StateKey::for_open(self.handle, OpenPart::Buffer))
+    }
+
     pub(crate) fn save_failure(&self, error: Errno) {
         self.state.save_value(StateKey::for_open(self.handle, OpenPart::Failure), &error.code());
     }
@@ -83,7 +98,7 @@ impl SavedWrites {
                 let resolve = || file.resolve_commit(commit).map_err(convert_attempt_error);
                 match repeat_attempts(MAX_TIMEOUT, Errno::EIO, resolve).await {
                     Ok(Some(result)) => {
-                        write.call.record_commit(result);
+                        write.call.record_offset(result.previous_size);
                         write.pending_commit = None;
                     }
                     Ok(None) => continue,

@@ -9,7 +9,6 @@ use std::collections::VecDeque;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use piecelog_client::ByteRange;
-use piecelog_proto::log::CommitResult;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
@@ -35,8 +34,8 @@ impl UnfinishedCall {
         ByteRange::new(self.first_request.offset, self.remainder.end)
     }
 
-    pub(crate) fn record_commit(&mut self, result: CommitResult) {
-        self.append_offset = self.append_offset.and(Some(result.previous_size));
+    pub(crate) fn record_offset(&mut self, append_offset: u64) {
+        self.append_offset = self.append_offset.and(Some(append_offset));
     }
 
     pub(crate) fn clone_without_data(&self) -> Self {

@@ -5,15 +5,17 @@
 //! ones. A write takes its data from the caller's memory, and a read keeps its data in the mount's.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
 use fuser::Errno;
 use futures::{Stream, StreamExt, TryFutureExt, TryStreamExt, stream};
 use parking_lot::Mutex;
-use piecelog_client::{ByteRange, ErrorKind, File, TransactionMode, VersionSelector};
-use piecelog_proto::log::CommitResult;
+use piecelog_client::{
+    BufferedFile, ByteRange, ErrorKind, File, MAX_BUFFERED_CALL_BYTES, TransactionMode,
+    VersionSelector,
+};
 
 use crate::caller::Caller;
 use crate::caller::append_position::AppendPosition;
@@ -24,7 +26,9 @@ use crate::caller::system_call::{
     Direction, MAX_REQUEST_BYTES, Request, SystemCall, inspect_call, is_truncating,
 };
 use crate::caller::thread_status::find_file_size_limit;
-use crate::error::{Result, convert_error, convert_read_error, repeat_attempts};
+use crate::error::{
+    Result, convert_attempt_error, convert_error, convert_read_error, repeat_attempts,
+};
 use crate::files::pending_version::PendingVersion;
 use crate::files::saved_writes::{SavedWrite, SavedWrites};
 use crate::files::unfinished_calls::{UnfinishedCall, UnfinishedCalls};
@@ -61,6 +65,8 @@ pub(crate) struct Writer {
     timeout: Duration,
     calls: UnfinishedCalls,
     saved: SavedWrites,
+    /// Set by the first read or write with `--write-back`.
+    buffered: OnceLock<BufferedFile>,
     failures: Mutex<WriteFailures>,
     pub(crate) is_writable: bool,
     pub(crate) append_position: Arc<AppendPosition>,
@@ -70,6 +76,8 @@ pub(crate) struct Writer {
 #[derive(Clone, Copy, Default)]
 struct WriteFailures {
     has_any: bool,
+    /// Whether buffered writes were lost in a crash of the mount. Every later call then fails.
+    has_lost_buffer: bool,
     /// The error of every close. A child closes its inherited descriptors at `execve`, where nobody
     /// receives an error, so a close does not clear it.
     close_error: Option<Errno>,
@@ -78,8 +86,16 @@ struct WriteFailures {
 }
 
 /// Reads `range` from the latest version. It fails if the locks that bind `file` were lost by then.
-async fn fetch_chunks(file: &File, range: ByteRange) -> piecelog_client::Result<VecDeque<Bytes>> {
-    let chunks = if range.len() <= MAX_REQUEST_BYTES.into() {
+async fn fetch_chunks(
+    file: &File,
+    buffered: Option<&BufferedFile>,
+    range: ByteRange,
+) -> piecelog_client::Result<VecDeque<Bytes>> {
+    let chunks = if let Some(buffered) = buffered
+        && let Some(data) = buffered.read_buffer(range).await?
+    {
+        [data].into()
+    } else if range.len() <= MAX_REQUEST_BYTES.into() {
         [file.read(range.start, range.len()).await?.data].into()
     } else {
         let snapshot = file.pin(VersionSelector::Latest).await?;
@@ -100,6 +116,7 @@ impl Writer {
             options,
             timeout,
             calls: UnfinishedCalls::default(),
+            buffered: OnceLock::new(),
             failures: Mutex::default(),
             saved,
             is_writable,
@@ -107,33 +124,70 @@ impl Writer {
         }
     }
 
-    /// Only the first part of a call calls `bind_file`.
+    /// Only the first part of a call calls `bind_file`. Returns the end of the data of an append.
     pub(crate) async fn write_part(
         &self,
         bind_file: impl FnOnce() -> File,
         part: WritePart,
-    ) -> Result<()> {
+    ) -> Result<Option<u64>> {
         let write = async {
+            self.require_intact_buffer()?;
             let inherited = self.saved.take_inherited(part.caller.thread_id);
             let has_predecessor = inherited.is_some();
             let (call, needs_correction) = match self.find_stored_call(&part, inherited).await? {
                 // The kill of the predecessor has also ended its correction.
                 Some(call) => (call, has_predecessor),
+                // The predecessor may have buffered and committed it.
+                None if part.is_resent && self.saved.find_buffer_state().is_some() => {
+                    return Err(Errno::EIO);
+                }
                 None => (self.store_call(&bind_file(), &part).await?, true),
             };
             self.saved.save_stored_call(part.request_id, &call);
             if needs_correction {
                 self.correct_result(&call).await?;
             }
+            let append_end = call.append_offset.map(|offset| offset + call.get_range().len());
             self.calls.keep_call(call);
-            Ok(())
+            Ok(append_end)
         };
         write.await.inspect_err(|&error| self.record_failure(error))
+    }
+
+    fn get_buffered_file(&self, file: &File) -> Option<&BufferedFile> {
+        let create_file = || BufferedFile::new(file, self.saved.observe_buffer());
+        self.options.write_back.then(|| self.buffered.get_or_init(create_file))
+    }
+
+    fn require_intact_buffer(&self) -> Result<()> {
+        if self.failures.lock().has_lost_buffer { Err(Errno::EIO) } else { Ok(()) }
+    }
+
+    /// Must precede the response to `close` and `fsync`.
+    pub(crate) async fn commit_writes(&self) {
+        let commit = async {
+            self.require_intact_buffer()?;
+            let Some(buffered) = self.buffered.get() else { return Ok(()) };
+            buffered.commit_writes().await.map_err(convert_error)
+        };
+        commit.await.unwrap_or_else(|error| self.record_failure(error));
+    }
+
+    /// Should precede each change that is committed directly, which would otherwise wait for a recall.
+    pub(crate) async fn release_delegation(&self) -> Result<()> {
+        self.require_intact_buffer()?;
+        let Some(buffered) = self.buffered.get() else { return Ok(()) };
+        buffered.release_delegation().await.map_err(convert_error)
     }
 
     /// Takes over the failure and the writes of a killed mount.
     pub(crate) async fn restore_writes(&self, file: &File) {
         self.saved.find_failure().inspect(|&error| self.record_failure(error));
+        if self.saved.find_buffer_state() == Some(true) {
+            tracing::error!(file = %file.key().id, "buffered writes may be lost in the crash of the mount");
+            self.failures.lock().has_lost_buffer = true;
+            self.record_failure(Errno::EIO);
+        }
         self.saved.inherit_writes(file).await;
     }
 
@@ -195,6 +249,7 @@ impl Writer {
         may_be_rollback: impl Future<Output = Result<bool>>,
     ) -> Result<()> {
         let has_failed_write = self.failures.lock().has_any;
+        self.release_delegation().await?;
         match is_truncating(caller, size).await {
             Ok(true) => Ok(()),
             Err(error) if !has_failed_write => {
@@ -220,11 +275,14 @@ impl Writer {
                 let arguments = self.describe_call(request).await?;
                 let arguments = arguments.unwrap_or_else(|| SystemCall::from_request(length));
                 let remainder = ByteRange::new(offset, offset + arguments.byte_count);
+                self.require_intact_buffer()?;
                 let attempt = || {
-                    fetch_chunks(file, remainder).map_err(|error| match error.kind {
-                        // An outage has ended the pin of the version.
-                        ErrorKind::VersionExpired => Errno::EAGAIN,
-                        _ => convert_read_error(error),
+                    fetch_chunks(file, self.get_buffered_file(file), remainder).map_err(|error| {
+                        match error.kind {
+                            // An outage has ended the pin of the version.
+                            ErrorKind::VersionExpired => Errno::EAGAIN,
+                            _ => convert_read_error(error),
+                        }
                     })
                 };
                 let chunks = repeat_attempts(self.timeout, Errno::ETIMEDOUT, attempt).await?;
@@ -283,9 +341,16 @@ impl Writer {
             self.require_append_position(file, request).await?;
         }
         let file = self.saved.observe_commits(file, part.request_id, &call);
-        let attempt = || try_commit(&file, mode, &call, part.data.clone());
-        let (commit, chunks) = repeat_attempts(self.timeout, Errno::EIO, attempt).await?;
-        call.record_commit(commit);
+        let buffered = self.get_buffered_file(&file).filter(|_| {
+            range.len() <= MAX_BUFFERED_CALL_BYTES
+                && !matches!(mode, TransactionMode::WriteIfUnchangedSince(_))
+        });
+        if buffered.is_none() {
+            self.release_delegation().await?;
+        }
+        let attempt = || try_commit(&file, buffered, mode, &call, part.data.clone());
+        let (offset, chunks) = repeat_attempts(self.timeout, Errno::EIO, attempt).await?;
+        call.record_offset(offset);
         (call.remainder, call.chunks) = (range, chunks);
         call.take_part(request.length);
         Ok(call)
@@ -359,24 +424,31 @@ fn compute_call_range(request: Request, mut byte_count: u64) -> Result<ByteRange
     ByteRange::from_offset(request.offset, byte_count).map_err(|_| Errno::EFBIG)
 }
 
-/// Commits `call`, whose first request has `first_part`. It also returns the data of an append.
+/// Commits `call`, whose first request has `first_part`, or passes it to `buffered`. It returns the offset
+/// and the data of an append.
 async fn try_commit(
     file: &File,
+    buffered: Option<&BufferedFile>,
     mode: TransactionMode,
     call: &UnfinishedCall,
     first_part: Bytes,
-) -> Result<(CommitResult, VecDeque<Bytes>)> {
+) -> Result<(u64, VecDeque<Bytes>)> {
     let (range, is_append) = (call.get_range(), mode == TransactionMode::Append);
     let mut appended_chunks = VecDeque::new();
     let mut chunks = read_call_data(call.arguments.buffers.clone(), range, first_part)
         .await?
         .inspect_ok(|(_, data)| appended_chunks.extend(is_append.then(|| data.clone())));
+    if let Some(buffered) = buffered {
+        let chunks: Vec<Bytes> = chunks.map_ok(|(_, data)| data).try_collect().await?;
+        let write = buffered.write_chunks(file, (!is_append).then_some(range.start), &chunks);
+        return Ok((write.await.map_err(convert_attempt_error)?, appended_chunks));
+    }
     let mut version = PendingVersion::new(file, mode);
     while let Some((offset, data)) = chunks.try_next().await? {
         version.add_part(offset, data).await?;
     }
     drop(chunks);
-    Ok((version.commit().await?, appended_chunks))
+    Ok((version.commit().await?.previous_size, appended_chunks))
 }
 
 /// Makes the stored `call` return its whole length. The kernel would end it at the first later part

@@ -27,6 +27,11 @@ pub struct CommitStep {
 }
 
 impl CommitStep {
+    /// Returns `None` unless the step creates the version.
+    pub(crate) fn find_fence_count(&self) -> Option<u64> {
+        if let StepAction::Finish(new) = &self.action { Some(new.fence_count) } else { None }
+    }
+
     /// Returns the step that makes `error` the result of `commit`.
     pub(crate) fn from_failure(Commit { header, file, .. }: Commit, error: Error) -> Self {
         Self { header, file, action: StepAction::Fail(error) }

@@ -25,7 +25,9 @@ impl LogState {
         digest.add_record("revisions", (revisions.tag_revision, revisions.rename_revision));
         let (files, leases, packs) =
             (self.files.clone(), context.leases.clone(), context.packs.clone());
+        let delegations = self.delegations.clone();
         move || {
+            delegations.iter().for_each(|delegation| digest.add_record("delegation", delegation));
             files.iter().for_each(|(&id, file)| add_file(&mut digest, id, file));
             add_leases(&mut digest, &leases);
             add_packs(&mut digest, &packs);

@@ -19,6 +19,8 @@ impl LogState {
             self.end_lease(id);
             self.context.leases.expire_results(id);
         }
+        // A lost entry may have revoked them.
+        self.delegations.clear();
         let context = &mut self.context;
         context.leases.last_id.0 += count_skipped(context.leases.last_id.0);
         if context.has_feature_level(2) {

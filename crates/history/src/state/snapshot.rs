@@ -9,6 +9,7 @@ use std::time::Duration;
 use piecelog_legacy::ValueKind;
 use piecelog_proto::codec::{DecodeError, compact, encode_into};
 use piecelog_proto::log::LeaseSecret;
+use piecelog_proto::log::delegations::DelegationToken;
 use piecelog_proto::{FileId, LeaseId, StorageGroupId, Version};
 use rangemap::RangeInclusiveSet;
 use serde::{Deserialize, Serialize};
@@ -58,6 +59,7 @@ enum Item {
         #[serde(with = "compact")] Arc<Block>,
         #[serde(with = "compact")] Arc<WritesByHold>,
     ),
+    Delegation((FileId, DelegationToken)),
     SizeReduction(FileId, Version, u64),
     BlockWithStridedWrites(
         FileId,
@@ -100,6 +102,7 @@ impl LogState {
             .chain((level > 0).then_some(Item::FeatureLevel(level)))
             .chain(context.index_limit_bytes.map(Item::IndexLimit))
             .chain(context.leases.timeout.map(Item::LeaseTimeout))
+            .chain(iter_lazily(&self.delegations).map(Item::Delegation))
             .chain(iter_lazily(&self.timers).map(Item::Timer))
             .chain(context.leases.by_id.iter_cloned().flat_map(split_lease))
             .chain(iter_lazily(&context.pieces).map(Item::Piece))
@@ -142,6 +145,7 @@ impl LogState {
                 self.has_maintenance_backlog = header.has_maintenance_backlog;
                 self.busy_files = header.busy_files;
             }
+            Item::Delegation(delegation) => self.delegations.extend([delegation]),
             Item::Timer(timer) => self.timers.extend([timer]),
             Item::Lease((id, _)) if context.leases.by_id.get(id).is_some() => {
                 return Err(DecodeError::new(format_args!("lease {id} is repeated")));

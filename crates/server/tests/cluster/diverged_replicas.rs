@@ -132,7 +132,11 @@ fn a_voter_of_a_rolled_back_group_serves_no_false_version() {
         let endpoint = cluster.get_map().get_endpoint(cluster.get_node_id(index)).unwrap();
         let minimum =
             MinimumState { version: file.stat().await.unwrap().version, ..Default::default() };
-        let request = GetFileStatus { file: file.key(), consistency: Consistency::Stale(minimum) };
+        let request = GetFileStatus {
+            file: file.key(),
+            consistency: Consistency::Stale(minimum),
+            token: None,
+        };
         let deadline = Instant::now() + Duration::from_secs(5);
         let result = client.router().pool().call(&endpoint, &request, deadline).await;
         assert!(

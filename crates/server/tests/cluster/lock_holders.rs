@@ -43,7 +43,7 @@ async fn probe_lock(file: &File, range: ByteRange, mode: LockMode) -> bool {
     is_granted
 }
 
-async fn connect_machine(cluster: &mut TestCluster, name: &str) -> (Client, Machine) {
+pub async fn connect_machine(cluster: &mut TestCluster, name: &str) -> (Client, Machine) {
     let machine = cluster.simulation.add_machine(name);
     let environment = std::mem::replace(&mut cluster.environment, machine.start_process());
     let client = cluster.connect_client().await;
@@ -52,7 +52,7 @@ async fn connect_machine(cluster: &mut TestCluster, name: &str) -> (Client, Mach
 }
 
 /// Delays the messages from `machine` to the nodes, or those in the opposite direction.
-fn block_links(cluster: &TestCluster, machine: &Machine, is_outgoing: bool, is_blocked: bool) {
+pub fn block_links(cluster: &TestCluster, machine: &Machine, is_outgoing: bool, is_blocked: bool) {
     for node in &cluster.machines {
         let (from, to) = if is_outgoing { (machine, node) } else { (node, machine) };
         cluster.simulation.network.set_link_blocked(from.host(), to.host(), is_blocked);

@@ -48,3 +48,4 @@ mod status;
 mod tag_bursts;
 mod unavailable_group;
 mod verification;
+mod write_back;

@@ -44,7 +44,8 @@ macro_rules! list_methods {
 /// The lowest role that may use each method number.
 const EXPECTED_ROLES: &[(u16, Role, Sender)] = list_methods! {
     Admin: 229;
-    Reader: 324;
+    Reader: 324 328;
+    Writer: 325 326 327;
     Reader: 217 230 317 318 504 505 506 810 811;
     Reader: 100 130 200 201 204 205 206 207 208 300 301 302 304 305 306 308 321 322 323 330 401 402 410 412;
     Reader: 212 213 319 320 450 451 500 502 710 711 712 804 809 903 904 905 906 908 1000 1002;
