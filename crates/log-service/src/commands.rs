@@ -19,6 +19,7 @@ use piecelog_proto::{LeaseId, Request, RpcError, Version, format_error};
 use piecelog_rpc::Responder;
 
 use super::commits::handle_commit;
+use super::leases::Urgency;
 use super::path_changes::change_at_path;
 use super::{GroupRoutes, LogGroup};
 
@@ -61,7 +62,7 @@ macro_rules! add_lease_requests {
     ($routes:expr, $($name:ident),*) => {$(
         let handler = |group: Arc<LogGroup>, request: $name, responder: Responder<$name>| {
             group.renew_lease(request.header.lease);
-group.propose_command(Command::$name(request), responder);
+            group.propose_command(Command::$name(request), responder);
         };
         $routes.add_handler(handler, |request| request.file.group);
     )*};
@@ -97,7 +98,16 @@ impl LogGroup {
         command: Command,
         responder: Responder<R>,
     ) {
-        self.submit_command(command, |result| {
+        self.propose_with_urgency(command, Urgency::Immediate, responder);
+    }
+
+    pub(super) fn propose_with_urgency<R: Request<Response: FromOutput>>(
+        self: Arc<Self>,
+        command: Command,
+        urgency: Urgency,
+        responder: Responder<R>,
+    ) {
+        self.submit_command(command, urgency, |result| {
             responder.respond(result.and_then(FromOutput::from_output));
         });
     }
@@ -105,6 +115,7 @@ impl LogGroup {
     pub(super) fn submit_command(
         self: Arc<Self>,
         command: Command,
+        urgency: Urgency,
         on_result: impl FnOnce(Result<Output, RpcError>) + Send + 'static,
     ) {
         if command.find_costly_file().is_some() {
@@ -118,13 +129,17 @@ impl LogGroup {
         if let Err(error) = self.refresh_clock() {
             return on_result(Err(error));
         }
-        self.replica.propose(command, |result| on_result(result.flatten()));
+        let on_completion = |result: Result<_, _>| on_result(result.flatten());
+        match urgency {
+            Urgency::Immediate => self.replica.propose(command, on_completion),
+            Urgency::Paced => self.replica.propose_paced(command, on_completion),
+        }
     }
 }
 
 fn store_pack(group: Arc<LogGroup>, request: StorePack, responder: Responder<StorePack>) {
     group.renew_lease(request.header.lease);
-    group.propose_command(Command::StorePack(request), responder);
+    group.propose_with_urgency(Command::StorePack(request), Urgency::Paced, responder);
 }
 
 fn inherit_locks(group: Arc<LogGroup>, request: InheritLocks, responder: Responder<InheritLocks>) {
@@ -139,7 +154,7 @@ fn open_lease(group: Arc<LogGroup>, request: OpenLease, responder: Responder<Ope
     }
     client.truncate(client.floor_char_boundary(MAX_NAME_BYTES));
     let command = Command::OpenLease { client, secret, retry_timeout };
-    group.clone().submit_command(command, move |result| {
+    group.clone().submit_command(command, Urgency::Immediate, move |result| {
         let lease = result.and_then(LeaseId::from_output);
         responder.respond(lease.inspect(|&id| group.track_lease(LeaseHandle { id, secret })));
     });
@@ -148,10 +163,11 @@ fn open_lease(group: Arc<LogGroup>, request: OpenLease, responder: Responder<Ope
 /// Only the log decides that a lease has ended, so an unknown lease is also proposed.
 fn renew_lease(group: Arc<LogGroup>, request: RenewLease, responder: Responder<RenewLease>) {
     let RenewLease { lease, settled, .. } = request;
-    if group.renew_lease(lease) && settled.is_empty() && !group.must_log_renewal(lease.id) {
+    if group.renew_lease(lease).is_some() && settled.is_empty() && !group.must_log_renewal(lease.id)
+    {
         return responder.respond(Ok(()));
     }
-    group.propose_command(Command::SettleLease { lease, settled }, responder);
+    group.propose_with_urgency(Command::SettleLease { lease, settled }, Urgency::Paced, responder);
 }
 
 fn close_lease(group: Arc<LogGroup>, request: CloseLease, responder: Responder<CloseLease>) {

@@ -14,6 +14,7 @@ use piecelog_rpc::Responder;
 use super::LogGroup;
 use super::commands::FromOutput;
 use super::inline_writes::submit_inline_commit;
+use super::leases::Urgency;
 
 /// No file has this ID.
 const NO_FILE: u64 = u64::MAX;
@@ -64,16 +65,16 @@ fn submit_commit(
     CommitRequest { commit, inline_data, .. }: CommitRequest,
     responder: Responder<CommitRequest>,
 ) {
-    group.renew_lease(commit.header.lease);
+    let urgency = group.renew_lease(commit.header.lease).unwrap_or(Urgency::Immediate);
     if let Err(error) = group.check_reservation(commit.file.id) {
         return responder.respond(Err(error));
     }
     if let Some(data) = inline_data {
-        return submit_inline_commit(group, CommitInline { commit, data }, responder);
+        return submit_inline_commit(group, CommitInline { commit, data }, urgency, responder);
     }
     let command = Command::Commit(commit);
     if command.find_costly_file().is_none() {
-        return group.propose_command(command, responder);
+        return group.propose_with_urgency(command, urgency, responder);
     }
     let environment = group.context.environment.clone();
     let task = environment.spawn(async move {

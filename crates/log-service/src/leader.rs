@@ -5,7 +5,6 @@
 
 use std::time::Duration;
 
-use futures::FutureExt;
 use futures::future::join_all;
 use piecelog_history::Command;
 use piecelog_proto::MIN_FORMAT_VERSION;
@@ -183,8 +182,7 @@ impl LogGroup {
             unix_ms,
             applied_commit_count: 0,
         });
-        // The first poll queues the command, or returns the refusal.
-        self.replica.execute(command).now_or_never().transpose()?;
+        self.replica.propose_lazily(command)?;
         if let Some(leader) = leader {
             leader.clock_unix_ms = unix_ms;
         }

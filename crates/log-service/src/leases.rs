@@ -17,6 +17,10 @@ use super::leader::{CLOCK_POLL_INTERVAL, LeaderState};
 
 const MAX_UNLOGGED_TIME: Duration = Duration::from_secs(30);
 const MAX_LEASE_SCAN_INTERVAL: Duration = Duration::from_secs(1);
+/// A client is *busy* while it sends more than one request per this interval, beyond a short burst.
+/// It may be waiting for each result before it continues, so its commands are never paced.
+const BUSY_REQUEST_INTERVAL: Duration = Duration::from_millis(20);
+const BURST_REQUEST_COUNT: u32 = 4;
 
 pub(super) type ActiveLeases = FxHashMap<LeaseId, ActiveLease>;
 
@@ -24,13 +28,36 @@ pub(super) struct ActiveLease {
     secret: Option<LeaseSecret>,
     /// A value of the service clock.
     renewal_time: Duration,
+    /// Each request adds [`BUSY_REQUEST_INTERVAL`], and the passing time subtracts.
+    activity: Duration,
+}
+
+/// Whether the command of a request may wait for those of other clients.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Urgency {
+    Immediate,
+    Paced,
+}
+
+impl ActiveLease {
+    fn new(secret: Option<LeaseSecret>, renewal_time: Duration) -> Self {
+        Self { secret, renewal_time, activity: Duration::ZERO }
+    }
+
+    fn record_request(&mut self, now: Duration) -> Urgency {
+        let elapsed = now - std::mem::replace(&mut self.renewal_time, now);
+        let max_burst = BUSY_REQUEST_INTERVAL * BURST_REQUEST_COUNT;
+        self.activity =
+            self.activity.saturating_sub(elapsed).min(max_burst * 2) + BUSY_REQUEST_INTERVAL;
+        if self.activity > max_burst { Urgency::Immediate } else { Urgency::Paced }
+    }
 }
 
 pub(super) fn load_active_leases(state: &LogState) -> ActiveLeases {
     let now = Duration::from_millis(state.get_clock_ms());
     let leases = state.list_active_leases().into_iter().map(|LeaseHandle { id, secret }| {
         let renewal_time = find_unlogged_end(state, id).unwrap_or(now).min(now);
-        (id, ActiveLease { secret, renewal_time })
+        (id, ActiveLease::new(secret, renewal_time))
     });
     leases.collect()
 }
@@ -57,7 +84,7 @@ impl LogGroup {
     pub(super) fn track_lease(&self, LeaseHandle { id, secret }: LeaseHandle) {
         self.update_leader_state(|leader| {
             let renewal_time = leader.clock.read_time();
-            leader.leases.insert(id, ActiveLease { secret, renewal_time })
+            leader.leases.insert(id, ActiveLease::new(secret, renewal_time))
         });
     }
 
@@ -65,14 +92,14 @@ impl LogGroup {
         self.update_leader_state(|leader| leader.leases.remove(&lease.id));
     }
 
-    /// Restarts the timeout of a lease. Returns false unless this node leads and tracks a lease with
+    /// Restarts the timeout of a lease. Returns `None` unless this node leads and tracks a lease with
     /// the ID and secret of `handle`.
-    pub(super) fn renew_lease(&self, handle: LeaseHandle) -> bool {
-        let reset_age = |leader: &mut LeaderState| {
+    pub(super) fn renew_lease(&self, handle: LeaseHandle) -> Option<Urgency> {
+        let record_request = |leader: &mut LeaderState| {
             let lease = leader.leases.get_mut(&handle.id)?;
-            (lease.secret == handle.secret).then(|| lease.renewal_time = leader.clock.read_time())
+            (lease.secret == handle.secret).then(|| lease.record_request(leader.clock.read_time()))
         };
-        self.update_leader_state(reset_age).flatten().is_some()
+        self.update_leader_state(record_request).flatten()
     }
 
     pub(super) fn must_log_renewal(&self, lease: LeaseId) -> bool {
@@ -110,11 +137,27 @@ impl LeaderState {
     /// Returns the leases whose age has reached `timeout`, and the highest age.
     fn scan_leases(&mut self, timeout: Duration) -> (Vec<LeaseHandle>, Duration) {
         let (now, mut expired, mut max_age) = (self.clock.read_time(), Vec::new(), Duration::ZERO);
-        for (&id, &ActiveLease { secret, renewal_time }) in &self.leases {
+        for (&id, &ActiveLease { secret, renewal_time, .. }) in &self.leases {
             let age = now - renewal_time;
             expired.extend((age >= timeout).then_some(LeaseHandle { id, secret }));
             max_age = max_age.max(age);
         }
         (expired, max_age)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_client_with_a_high_lasting_rate_is_urgent() {
+        for (interval_ms, expected_paced_count) in [(0, 4), (5, 5), (20, 100), (1000, 100)] {
+            let mut lease = ActiveLease::new(None, Duration::ZERO);
+            let times = (0..100).map(|index| Duration::from_millis(index * interval_ms));
+            let paced = times.filter(|&time| lease.record_request(time) == Urgency::Paced);
+            assert_eq!(paced.count(), expected_paced_count, "interval_ms is {interval_ms}");
+            assert_eq!(lease.record_request(Duration::from_secs(100)), Urgency::Paced);
+        }
     }
 }

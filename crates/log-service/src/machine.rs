@@ -111,6 +111,17 @@ impl StateMachine for LogMachine {
         output
     }
 
+    fn is_cheap(command: &Command) -> bool {
+        match command {
+            Command::Commit(_) | Command::CommitInline(_) => command.find_costly_file().is_none(),
+            Command::AdvanceClock { .. }
+            | Command::SettleLease { .. }
+            | Command::OpenLease { .. }
+            | Command::DeclineInline(_) => true,
+            _ => false,
+        }
+    }
+
     fn needs_second_voter(command: &Command) -> bool {
         command.needs_second_voter()
     }

@@ -28,6 +28,7 @@ use tokio::time::{Instant, sleep};
 
 use super::LogGroup;
 use super::commands::describe_reused_sequence;
+use super::leases::Urgency;
 
 /// Bounds the time for which the root group can delay the commits of a reserved file.
 const LOOKUP_TIMEOUT: Duration = Duration::from_secs(1);
@@ -76,7 +77,8 @@ pub(super) fn change_at_path(
     // A repetition gets its stored result, for which it needs no root group.
     if group.replica.read_state().find_response(header.lease.id, header.sequence).is_some() {
         let command = Command::BoundedChange { change: request.change, max_version: None };
-        return group.submit_command(command, |result| send_result(responder, result));
+        return group
+            .submit_command(command, Urgency::Immediate, |result| send_result(responder, result));
     }
     let mut queues = group.path_changes.queues.lock();
     let queue = queues.entry(file.id).or_insert_with(|| {

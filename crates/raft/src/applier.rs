@@ -1,34 +1,35 @@
-//! The task that runs a replica's state machine. It performs the driver's jobs in order.
+//! Runs a replica's state machine, by performing the driver's jobs in order.
+//!
+//! Waking another thread costs more than a few commands. While the applier's task is idle, the driver
+//! therefore performs cheap jobs itself, and leaves to the task only what could delay a heartbeat.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
 
-use bytes::Bytes;
+use bytes::{Buf, Bytes};
 use piecelog_proto::codec::DecodeError;
+use piecelog_runtime::Task;
 use piecelog_runtime::watch::read_watch;
-use piecelog_runtime::{Environment, Task};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::Instant;
 
 use crate::agreement::StateDigest;
+use crate::completion::{Completion, deliver_outputs};
 use crate::driver::Event;
 use crate::log::LogPosition;
 use crate::replica::SharedReplica;
-use crate::requests::Completion;
 use crate::{Leadership, SnapshotChunks, StateMachine};
 
-/// Other tasks answer a large batch of commands or reads, which would delay the next entry.
-const COMPLETIONS_PER_TASK: usize = 32;
 const COMMANDS_PER_PREFETCH: usize = 32;
+/// The driver applies cheap commands for at most this long in each round.
+pub(crate) const MAX_DRIVER_TURN: Duration = Duration::from_micros(200);
+/// The task releases the state's lock after this long, because readers block their event loops.
+const MAX_TASK_TURN: Duration = Duration::from_millis(1);
 
 pub(crate) enum ApplierJob<S: StateMachine> {
-    /// `completions` has one element per command if this node proposed the entry, and else none.
-    ApplyEntry {
-        position: LogPosition,
-        commands: Bytes,
-        completions: Vec<Completion<S::Output>>,
-    },
+    ApplyEntry(EntryJob<S>),
     /// The reads need the state at `index` or later.
     CompleteReads {
         index: u64,
@@ -42,34 +43,77 @@ pub(crate) enum ApplierJob<S: StateMachine> {
     },
 }
 
-pub(crate) async fn run_applier<S: StateMachine>(
+/// The driver's end of the applier.
+pub(crate) struct Applier<S: StateMachine> {
+    replica: Arc<SharedReplica<S>>,
+    jobs: mpsc::UnboundedSender<ApplierJob<S>>,
+    /// The jobs that the task has been sent and has not finished.
+    job_count: Arc<AtomicUsize>,
+    _task: Task,
+}
+
+impl<S: StateMachine> Applier<S> {
+    pub fn start(replica: Arc<SharedReplica<S>>) -> Self {
+        let ((jobs, receiver), job_count) = (mpsc::unbounded_channel(), Arc::default());
+        let task = run_jobs(replica.clone(), receiver, Arc::clone(&job_count));
+        Self { _task: replica.host.environment.spawn(task), replica, jobs, job_count }
+    }
+
+    /// Applies cheap commands on this thread until `deadline`, and leaves the others to the task.
+    pub fn apply_entry(&self, mut job: EntryJob<S>, deadline: Instant) {
+        self.replica.unapplied_bytes.fetch_add(job.byte_count, Ordering::Relaxed);
+        let state = self.is_idle().then(|| self.replica.state.try_write()).flatten();
+        // The task finds a malformed command again, and reports it.
+        let apply = |mut state: parking_lot::RwLockWriteGuard<'_, S>| {
+            job.apply_commands(&self.replica, &mut state, S::is_cheap, deadline) == Ok(true)
+        };
+        if state.is_some_and(apply) {
+            job.finish(&self.replica);
+        } else {
+            self.send_job(ApplierJob::ApplyEntry(job));
+        }
+    }
+
+    /// Completes reads after all earlier jobs, which must bring the state to `index` or later.
+    pub fn complete_reads(&self, index: u64, completions: Vec<Completion<()>>) {
+        if self.is_idle() {
+            complete_reads(&self.replica, index, completions);
+        } else {
+            self.send_job(ApplierJob::CompleteReads { index, completions });
+        }
+    }
+
+    pub fn send_job(&self, job: ApplierJob<S>) {
+        self.job_count.fetch_add(1, Ordering::Relaxed);
+        // If the task has ended, the driver is about to stop.
+        drop(self.jobs.send(job));
+    }
+
+    fn is_idle(&self) -> bool {
+        self.job_count.load(Ordering::Acquire) == 0
+    }
+}
+
+async fn run_jobs<S: StateMachine>(
     replica: Arc<SharedReplica<S>>,
     mut jobs: mpsc::UnboundedReceiver<ApplierJob<S>>,
+    job_count: Arc<AtomicUsize>,
 ) {
     // A later state check cancels one that still waits for its permit.
     let mut _digest_task = None;
     while let Some(job) = jobs.recv().await {
         let (group, applied_index) = (replica.group, replica.get_applied_index());
         match job {
-            ApplierJob::ApplyEntry { position, commands, completions } => {
-                assert_eq!(position.index, applied_index + 1, "group {group} skips an entry");
-                let mut outputs = Vec::with_capacity(completions.len());
-                if let Err(error) = apply_commands(&replica, &commands, &mut outputs).await {
-                    replica.host.wal.report_invalid_entry(replica.group, position.index, &error);
+            ApplierJob::ApplyEntry(mut job) => {
+                if let Err(error) = job.apply_in_turns(&replica).await {
+                    replica.host.wal.report_invalid_entry(group, job.position.index, &error);
                     return replica.driver.send_event(Event::Stop);
                 }
-                replica.unapplied_bytes.fetch_sub(commands.len(), Ordering::Relaxed);
-                publish_position(&replica, position);
-                complete_requests(&replica.host.environment, completions.into_iter().zip(outputs));
+                job.finish(&replica);
             }
             ApplierJob::ComputeDigest => _digest_task = Some(start_digest(&replica, applied_index)),
             ApplierJob::CompleteReads { index, completions } => {
-                assert!(
-                    index <= applied_index,
-                    "I3: a read of group {group} needs index {index}, but the state is at {applied_index}"
-                );
-                let results = completions.into_iter().map(|completion| (completion, ()));
-                complete_requests(&replica.host.environment, results);
+                complete_reads(&replica, index, completions);
             }
             ApplierJob::CaptureSnapshot(sender) => {
                 let chunks = replica.state.write().create_snapshot();
@@ -83,7 +127,22 @@ pub(crate) async fn run_applier<S: StateMachine>(
                 replica.host.environment.run_blocking(|| drop(old_state)).detach();
             }
         }
+        job_count.fetch_sub(1, Ordering::Release);
     }
+}
+
+fn complete_reads<S: StateMachine>(
+    replica: &SharedReplica<S>,
+    index: u64,
+    completions: Vec<Completion<()>>,
+) {
+    let (group, applied_index) = (replica.group, replica.get_applied_index());
+    assert!(
+        index <= applied_index,
+        "I3: a read of group {group} needs index {index}, but the state is at {applied_index}"
+    );
+    let results = completions.into_iter().map(|completion| (completion, ()));
+    deliver_outputs(&replica.host.environment, results);
 }
 
 /// Computes the digest of the current state, which is that at `index`, on another thread.
@@ -100,75 +159,116 @@ fn start_digest<S: StateMachine>(replica: &SharedReplica<S>, index: u64) -> Task
     })
 }
 
-fn complete_requests<T: Send + 'static>(
-    environment: &Environment,
-    mut results: impl ExactSizeIterator<Item = (Completion<T>, T)> + Send + 'static,
-) {
-    let complete = |(completion, output): (Completion<T>, T)| completion.complete(Ok(output));
-    if results.len() < COMPLETIONS_PER_TASK {
-        return results.for_each(complete);
-    }
-    // Spawning may wake a thread, so the applier spawns only the task that spawns the others.
-    let spawner = environment.clone();
-    let task = environment.spawn(async move {
-        while results.len() > COMPLETIONS_PER_TASK {
-            let chunk: Vec<_> = results.by_ref().take(COMPLETIONS_PER_TASK).collect();
-            spawner.spawn(async move { chunk.into_iter().for_each(complete) }).detach();
+/// A committed entry, which may be partly applied.
+pub(crate) struct EntryJob<S: StateMachine> {
+    position: LogPosition,
+    byte_count: usize,
+    has_begun: bool,
+    /// The commands that remain are `decoded`, and then `encoded`.
+    decoded: VecDeque<S::Command>,
+    encoded: Bytes,
+    /// One for each command if this node proposed the entry, and else none.
+    completions: Vec<Completion<S::Output>>,
+    outputs: Vec<S::Output>,
+}
+
+impl<S: StateMachine> EntryJob<S> {
+    pub fn new(
+        position: LogPosition,
+        commands: Bytes,
+        completions: Vec<Completion<S::Output>>,
+    ) -> Self {
+        Self {
+            position,
+            byte_count: commands.len(),
+            has_begun: false,
+            decoded: VecDeque::new(),
+            encoded: commands,
+            outputs: Vec::with_capacity(completions.len()),
+            completions,
         }
-        results.for_each(complete);
-    });
-    task.detach();
-}
-
-/// Releases the lock and the thread between the steps of a long command. Readers would otherwise
-/// block all other threads, and the node would send no heartbeats.
-async fn apply_commands<S: StateMachine>(
-    replica: &SharedReplica<S>,
-    mut commands: &[u8],
-    outputs: &mut Vec<S::Output>,
-) -> Result<(), DecodeError> {
-    if !commands.is_empty() {
-        replica.state.write().begin_entry(commands);
     }
-    let mut decoded = VecDeque::with_capacity(COMMANDS_PER_PREFETCH);
-    while apply_until_step(replica, &mut commands, &mut decoded, outputs)? {
-        tokio::task::yield_now().await;
-    }
-    Ok(())
-}
 
-/// Applies `decoded` and then `commands`. Returns true if it stopped after a step of one of them.
-fn apply_until_step<S: StateMachine>(
-    replica: &SharedReplica<S>,
-    commands: &mut &[u8],
-    decoded: &mut VecDeque<S::Command>,
-    outputs: &mut Vec<S::Output>,
-) -> Result<bool, DecodeError> {
-    let mut state = replica.state.write();
-    let start_time = Instant::now();
-    let has_run_step = loop {
-        if state.continue_command() {
-            break true;
-        } else if let Some(command) = decoded.pop_front() {
-            outputs.push(state.apply(command));
-        } else if commands.is_empty() {
-            break false;
-        } else {
-            while decoded.len() < COMMANDS_PER_PREFETCH && !commands.is_empty() {
-                decoded.push_back(S::take_command(commands)?);
+    /// Releases the lock and the thread between turns.
+    async fn apply_in_turns(&mut self, replica: &SharedReplica<S>) -> Result<(), DecodeError> {
+        loop {
+            let is_complete = {
+                let mut state = replica.state.write();
+                self.apply_commands(replica, &mut state, |_| true, Instant::now() + MAX_TASK_TURN)?
+            };
+            if is_complete {
+                return Ok(());
             }
-            state.prefetch_state(decoded.make_contiguous());
+            tokio::task::yield_now().await;
         }
-    };
-    replica.replay_nanoseconds.fetch_add(start_time.elapsed().as_nanos() as u64, Ordering::Relaxed);
-    Ok(has_run_step)
-}
+    }
 
-fn publish_position<S: StateMachine>(replica: &SharedReplica<S>, position: LogPosition) {
-    replica.applied_index.send_replace(position.index);
-    let elected =
-        Leadership { term: position.term, leader: Some(replica.host.node), is_leading: false };
-    if read_watch(&replica.leadership) == elected {
-        replica.leadership.send_modify(|current| current.is_leading |= *current == elected);
+    /// Returns whether the entry is complete. It stops early at `deadline`, after a step of a long
+    /// command, and before a command that is not `is_permitted`.
+    fn apply_commands(
+        &mut self,
+        replica: &SharedReplica<S>,
+        state: &mut S,
+        is_permitted: impl Fn(&S::Command) -> bool,
+        deadline: Instant,
+    ) -> Result<bool, DecodeError> {
+        if !std::mem::replace(&mut self.has_begun, true) {
+            let (index, applied_index) = (self.position.index, replica.get_applied_index());
+            assert_eq!(index, applied_index + 1, "group {} skips an entry", replica.group);
+            if !self.encoded.is_empty() {
+                state.begin_entry(&self.encoded);
+            }
+        }
+        let start_time = Instant::now();
+        let is_complete = loop {
+            if state.continue_command() {
+                break false;
+            } else if self.decoded.is_empty() && self.encoded.is_empty() {
+                break true;
+            } else if Instant::now() >= deadline {
+                break false;
+            } else if self.decoded.is_empty() {
+                self.decode_commands()?;
+                state.prefetch_state(self.decoded.make_contiguous());
+            }
+            let Some(command) = self.decoded.pop_front_if(|command| is_permitted(command)) else {
+                break false;
+            };
+            let output = state.apply(command);
+            if !self.completions.is_empty() {
+                self.outputs.push(output);
+            }
+        };
+        let nanoseconds = start_time.elapsed().as_nanos() as u64;
+        replica.replay_nanoseconds.fetch_add(nanoseconds, Ordering::Relaxed);
+        Ok(is_complete)
+    }
+
+    /// After an error, the malformed command is the first of `encoded`.
+    fn decode_commands(&mut self) -> Result<(), DecodeError> {
+        while self.decoded.len() < COMMANDS_PER_PREFETCH && !self.encoded.is_empty() {
+            let mut rest = &self.encoded[..];
+            self.decoded.push_back(S::take_command(&mut rest)?);
+            self.encoded.advance(self.encoded.len() - rest.len());
+        }
+        Ok(())
+    }
+
+    fn finish(self, replica: &SharedReplica<S>) {
+        let Self { position, completions, outputs, .. } = self;
+        assert_eq!(
+            outputs.len(),
+            completions.len(),
+            "I2: entry {position:?} of group {} must give each request its own result",
+            replica.group
+        );
+        replica.unapplied_bytes.fetch_sub(self.byte_count, Ordering::Relaxed);
+        replica.applied_index.send_replace(position.index);
+        let elected =
+            Leadership { term: position.term, leader: Some(replica.host.node), is_leading: false };
+        if read_watch(&replica.leadership) == elected {
+            replica.leadership.send_modify(|current| current.is_leading |= *current == elected);
+        }
+        deliver_outputs(&replica.host.environment, completions.into_iter().zip(outputs));
     }
 }

@@ -17,6 +17,7 @@ use tokio::time::{Instant, timeout};
 use crate::RaftOptions;
 use crate::driver::Event;
 use crate::message::{Envelope, FetchSnapshotFrame};
+use crate::pacer::Pacer;
 use crate::replica::wait_for_completion;
 use crate::snapshot::SnapshotDirectory;
 use crate::wal::WriteAheadLog;
@@ -30,11 +31,14 @@ const STATE_CHECK_TIMEOUT: Duration = Duration::from_secs(20);
 
 pub(crate) struct HostContext {
     pub environment: Environment,
+    /// Spawns on the consensus loop.
+    pub loop_environment: Environment,
     pub node: NodeId,
     pub start_time: Instant,
     pub options: RaftOptions,
     pub cluster_router: ClusterRouter,
     pub wal: Arc<WriteAheadLog>,
+    pub pacer: Arc<Pacer>,
     pub snapshots: SnapshotDirectory,
     /// Lets one replica at a time create a snapshot, which bounds the extra CPU, memory and space.
     pub snapshot_permit: Arc<Semaphore>,

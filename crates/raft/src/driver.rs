@@ -41,7 +41,8 @@ use self::persistence::PendingWrite;
 use self::restart::RestartGuard;
 use self::snapshots::SnapshotActivity;
 use crate::agreement::{Agreement, StateDigest};
-use crate::applier::{ApplierJob, run_applier};
+use crate::applier::Applier;
+use crate::completion::Completion;
 use crate::context::{DriverHandle, HostContext};
 use crate::history::History;
 use crate::log::{LogPosition, LogStore};
@@ -49,7 +50,7 @@ use crate::membership::Membership;
 use crate::message::{Envelope, Incarnation};
 use crate::recovery::Report;
 use crate::replica::{SharedReplica, wait_for_completion};
-use crate::requests::{Completion, RequestQueue};
+use crate::requests::{RequestQueue, Schedule};
 use crate::startup::InitialReplica;
 use crate::wal::DurableState;
 use crate::{RaftOptions, Replica, StateMachine};
@@ -61,6 +62,8 @@ const MAX_INFLIGHT_MESSAGES: usize = 64;
 /// An input from within the process. Each stems from a bounded queue or a waiting caller.
 pub(crate) enum Event {
     RequestQueued,
+    /// The paced commands must be logged.
+    CommandsDue,
     /// The oldest pending write is durable.
     WriteCompleted,
     ChangeVoters {
@@ -89,8 +92,7 @@ struct Driver<S: StateMachine> {
     node: RawNode<LogStore>,
     is_stopping: bool,
 
-    applier_jobs: mpsc::UnboundedSender<ApplierJob<S>>,
-    _applier_task: Task,
+    applier: Applier<S>,
     /// Ends with the last entry that the applier was given.
     history: History,
     /// The membership at the end of `history`.
@@ -137,10 +139,8 @@ pub(crate) async fn start_replica<S: StateMachine>(
     });
     let mut driver = Driver::new(host.clone(), witness, group, handle.clone(), initial);
     driver.dispatch_committed_entries();
-    let (applier_jobs, index) = (driver.applier_jobs.clone(), driver.history.position().index);
-    let queue_barrier = move |read| {
-        drop(applier_jobs.send(ApplierJob::CompleteReads { index, completions: vec![read] }))
-    };
+    let (applier, index) = (&driver.applier, driver.history.position().index);
+    let queue_barrier = move |read| applier.complete_reads(index, vec![read]);
     if wait_for_completion(queue_barrier).await.is_err() || driver.is_stopping {
         return Err(host.wal.wait_for_failure().await);
     }
@@ -148,7 +148,8 @@ pub(crate) async fn start_replica<S: StateMachine>(
     driver.update_agreement();
     driver.publish_status();
     host.drivers.write().insert(group, handle);
-    Ok((Replica(driver.replica.clone()), host.environment.spawn(driver.run(events, envelopes))))
+    let replica = Replica(driver.replica.clone());
+    Ok((replica, host.loop_environment.spawn(driver.run(events, envelopes))))
 }
 
 fn create_raft_node(node: NodeId, options: &RaftOptions, store: LogStore) -> RawNode<LogStore> {
@@ -198,13 +199,11 @@ impl<S: StateMachine> Driver<S> {
             unapplied_bytes: AtomicUsize::new(0),
             replay_nanoseconds: 0.into(),
         });
-        let (applier_jobs, job_receiver) = mpsc::unbounded_channel();
         let mut driver = Self {
             durable_index: initial.store.log.get_last_id().position.index,
             node: create_raft_node(host.node, &host.options, initial.store),
             is_stopping: false,
-            applier_jobs,
-            _applier_task: host.environment.spawn(run_applier(replica.clone(), job_receiver)),
+            applier: Applier::start(replica.clone()),
             history: snapshot.history,
             membership: snapshot.membership,
             leader_requests: None,
@@ -264,6 +263,7 @@ impl<S: StateMachine> Driver<S> {
     fn handle_event(&mut self, event: Event) {
         match event {
             Event::RequestQueued => {}
+            Event::CommandsDue => self.release_commands(),
             Event::WriteCompleted => self.complete_write(),
             Event::ChangeVoters { term, voters, completion } => {
                 self.start_voter_change(term, voters, completion);
@@ -280,7 +280,12 @@ impl<S: StateMachine> Driver<S> {
         }
     }
 
+    fn release_commands(&self) {
+        self.replica.requests.lock().advance_schedule(Schedule::Immediate);
+    }
+
     fn handle_tick(&mut self) {
+        self.release_commands();
         self.probe_peers();
         self.advance_recovery();
         self.update_agreement();
@@ -321,11 +326,6 @@ impl<S: StateMachine> Driver<S> {
     fn get_last_position(&self) -> LogPosition {
         let log = &self.node.raft.raft_log;
         LogPosition { term: log.last_term(), index: log.last_index() }
-    }
-
-    fn send_job(&self, job: ApplierJob<S>) {
-        // If the applier has ended, the driver is about to stop.
-        drop(self.applier_jobs.send(job));
     }
 
     fn publish_status(&self) {

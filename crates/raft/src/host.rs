@@ -63,7 +63,8 @@ impl RaftHost {
     /// Recovers the write-ahead log in `directory`, which is created if it is missing.
     ///
     /// `cluster_router` must know the endpoints of the peers without the help of any group. Its
-    /// connection pool should carry no bulk data, which would delay heartbeats.
+    /// connection pool should be bound to the consensus loop, and carry no bulk data, which would
+    /// delay heartbeats.
     pub async fn open(
         environment: Environment,
         directory: &Path,
@@ -95,12 +96,16 @@ impl RaftHost {
         }
         let groups = logs.into_iter().map(|(group, log)| (group, GroupSlot::Stored(log))).collect();
         let context = Arc::new(HostContext {
+            loop_environment: environment
+                .clone()
+                .bind_to_event_loop(environment.get_consensus_loop_index()),
             environment,
             node,
             start_time: Instant::now(),
             options,
             cluster_router,
             wal,
+            pacer: Arc::default(),
             snapshots,
             snapshot_permit: Arc::new(Semaphore::new(1)),
             digest_permit: Arc::new(Semaphore::new(1)),
@@ -110,6 +115,8 @@ impl RaftHost {
             verification_lock: Default::default(),
         });
         let groups = Mutex::new(groups);
+        let pacing = context.pacer.clone().run(context.options.pacing_interval);
+        tasks.push(context.loop_environment.spawn(pacing));
         tasks.push(context.environment.spawn(detect_successors(context.clone())));
         tasks.push(context.environment.spawn(scrub_files(context.clone())));
         Ok(Self(Arc::new(Host { context, witness, groups, _tasks: tasks })))

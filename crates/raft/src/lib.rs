@@ -1,8 +1,9 @@
 //! Hosts the replicas of many Raft groups on one write-ahead log.
 //!
-//! A [`RaftHost`] opens a [`Replica`] of a [`StateMachine`] for each group. A replica has two
-//! tasks: the *driver* runs the Raft protocol, and the *applier* runs the state machine. Neither
-//! the state machine nor the disk can therefore delay a heartbeat.
+//! A [`RaftHost`] opens a [`Replica`] of a [`StateMachine`] for each group. A replica's *driver* runs
+//! the Raft protocol, and its *applier* the state machine. All drivers and the log's writer share one
+//! event loop, so their messages and writes are combined. Neither a costly command nor the disk can
+//! delay a heartbeat.
 //!
 //! ```text
 //! Replica::propose -> request queue -> driver -> applier -> completion callback
@@ -16,6 +17,7 @@
 
 mod agreement;
 mod applier;
+mod completion;
 mod context;
 mod driver;
 mod history;
@@ -25,6 +27,7 @@ mod log;
 mod membership;
 mod message;
 mod options;
+mod pacer;
 mod recovery;
 mod replica;
 mod requests;

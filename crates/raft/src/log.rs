@@ -9,7 +9,7 @@ use piecelog_proto::codec::compact;
 use piecelog_proto::digest::compute_hash;
 use raft::eraftpb::{Entry, EntryType, HardState, Snapshot};
 use raft::{GetEntriesContext, RaftState, StorageError};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, Serializer};
 
 use crate::snapshot::SnapshotMetadata;
 
@@ -43,6 +43,37 @@ pub(crate) struct LogEntry {
     /// Whether the replicas compare their states after this entry.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_state_check: bool,
+}
+
+/// A [`LogEntry`] in the short form of a message or record.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ShortEntry<'a> {
+    term: u64,
+    hash: u64,
+    #[serde(serialize_with = "serialize_bytes")]
+    data: &'a [u8],
+    membership_command: &'a [u8],
+    is_state_check: bool,
+}
+
+/// A slice would be serialized one byte at a time.
+fn serialize_bytes<S: Serializer>(bytes: &&[u8], serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.serialize_bytes(bytes)
+}
+
+impl<'a> From<&'a LogEntry> for ShortEntry<'a> {
+    fn from(entry: &'a LogEntry) -> Self {
+        let &LogEntry { term, hash, ref data, ref membership_command, is_state_check } = entry;
+        Self { term, hash, data, membership_command, is_state_check }
+    }
+}
+
+impl From<ShortEntry<'_>> for LogEntry {
+    fn from(entry: ShortEntry<'_>) -> Self {
+        let ShortEntry { term, hash, data, membership_command, is_state_check } = entry;
+        let [data, membership_command] = [data, membership_command].map(Bytes::copy_from_slice);
+        Self { term, hash, data, membership_command, is_state_check }
+    }
 }
 
 impl LogEntry {

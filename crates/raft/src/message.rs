@@ -7,18 +7,18 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use piecelog_proto::{GroupId, NodeId, define_methods};
+use piecelog_proto::codec::{self, DecodeError, compact};
+use piecelog_proto::{GroupId, NodeId, Request, Role, define_methods};
 use raft::eraftpb::{Message, MessageType};
 use serde::{Deserialize, Serialize};
 
 use crate::agreement::StateDigest;
 use crate::history::History;
-use crate::log::{EntryId, EntryLog, LogEntry, LogPosition};
+use crate::log::{EntryId, EntryLog, LogEntry, LogPosition, ShortEntry};
 use crate::recovery::Report;
 use crate::snapshot::SnapshotMetadata;
 
 define_methods! {
-    700, Node: Envelope => ();
     701, Node: FetchSnapshotFrame => Bytes;
     703, Node: GetNodeIdentity => (NodeId, String);
     704, Node: GetReport => Report;
@@ -38,6 +38,76 @@ pub(crate) struct Envelope {
     /// Any other incarnation of the recipient discards the content.
     pub recipient_incarnation: Option<Incarnation>,
     pub content: Content,
+}
+
+/// A Raft message without a snapshot takes the short form.
+impl Request for Envelope {
+    const METHOD: u16 = 700;
+    const NAME: &'static str = "Envelope";
+    const ROLE: Role = Role::Node;
+    type Response = ();
+
+    fn encode_body(&self, buffer: &mut Vec<u8>) {
+        let Self {
+            group,
+            sender,
+            sender_incarnation,
+            sender_uptime,
+            recipient_incarnation,
+            content:
+                Content::Raft(RaftMessage {
+                    type_index,
+                    term,
+                    log_term,
+                    index,
+                    entry_at_index,
+                    entries,
+                    commit,
+                    commit_term,
+                    snapshot: None,
+                    reject,
+                    reject_hint,
+                    context,
+                }),
+        } = self
+        else {
+            return codec::encode_into(self, buffer);
+        };
+        let header = (group, sender, sender_incarnation, sender_uptime, recipient_incarnation);
+        let numbers = (type_index, term, log_term, index, commit, commit_term, reject, reject_hint);
+        let entries = Vec::from_iter(entries.iter().map(ShortEntry::from));
+        compact::encode_short_form(&(header, numbers, entry_at_index, context, entries), buffer);
+    }
+
+    fn decode_body(body: &[u8]) -> Result<Self, DecodeError> {
+        let [compact::SHORT_FORM_MARKER, fields @ ..] = body else { return codec::decode(body) };
+        let (header, numbers, entry_at_index, context, entries): (_, _, _, _, Vec<ShortEntry<'_>>) =
+            compact::decode(fields)?;
+        let (group, sender, sender_incarnation, sender_uptime, recipient_incarnation) = header;
+        let (type_index, term, log_term, index, commit, commit_term, reject, reject_hint) = numbers;
+        let content = Content::Raft(RaftMessage {
+            type_index,
+            term,
+            log_term,
+            index,
+            entry_at_index,
+            entries: entries.into_iter().map(LogEntry::from).collect(),
+            commit,
+            commit_term,
+            snapshot: None,
+            reject,
+            reject_hint,
+            context,
+        });
+        Ok(Self {
+            group,
+            sender,
+            sender_incarnation,
+            sender_uptime,
+            recipient_incarnation,
+            content,
+        })
+    }
 }
 
 #[derive(Serialize, Deserialize)]

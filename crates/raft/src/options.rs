@@ -29,6 +29,9 @@ pub struct RaftOptions {
     /// While this many entries are uncommitted, new commands accumulate for the next one. A slow
     /// network raises the limit.
     pub max_uncommitted_entries: u64,
+    /// The least time between the entries of concurrent paced commands. A timer rounds it up to whole
+    /// milliseconds.
+    pub pacing_interval: Duration,
     /// A replica refuses commands while this many bytes wait to be logged or applied.
     pub max_backlog_bytes: usize,
 }
@@ -48,6 +51,7 @@ impl Default for RaftOptions {
             snapshot_frame_bytes: 1 << 20,
             max_entry_bytes: 256 << 10,
             max_uncommitted_entries: 4,
+            pacing_interval: Duration::from_micros(1500),
             max_backlog_bytes: 32 << 20,
         }
     }

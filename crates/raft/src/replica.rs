@@ -12,9 +12,10 @@ use tokio::sync::{oneshot, watch};
 
 use crate::StateMachine;
 use crate::agreement::Agreement;
+use crate::completion::Completion;
 use crate::context::{DriverHandle, HostContext};
 use crate::driver::Event;
-use crate::requests::{Completion, Refusal, RequestQueue};
+use crate::requests::{Refusal, RequestQueue, Schedule};
 use crate::state_guard::StateGuard;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -77,12 +78,37 @@ impl<S: StateMachine> Replica<S> {
         command: S::Command,
         on_completion: impl FnOnce(Result<S::Output, RpcError>) + Send + 'static,
     ) {
-        self.queue_command(None, command, Completion::new(on_completion));
+        self.submit_command(None, command, Schedule::Immediate, self.bind_callback(on_completion));
+    }
+
+    /// Like [`Self::propose`], but while other paced commands of this host are in progress, `command`
+    /// may wait for `RaftOptions::pacing_interval`, and so share the cost of an entry with them.
+    pub fn propose_paced(
+        &self,
+        command: S::Command,
+        on_completion: impl FnOnce(Result<S::Output, RpcError>) + Send + 'static,
+    ) {
+        let paced_command = self.0.host.pacer.count_command();
+        let completion = self.bind_callback(move |result| {
+            drop(paced_command);
+            on_completion(result);
+        });
+        self.submit_command(None, command, Schedule::Paced, completion);
+    }
+
+    /// Queues a command whose result nobody needs. It is logged with the next command, or else at the
+    /// next tick.
+    pub fn propose_lazily(&self, command: S::Command) -> Result<(), RpcError> {
+        let completion = Completion::ignoring_result();
+        self.queue_command(None, command, Schedule::NextTick, completion)
+            .map_err(|(_, error)| error)
     }
 
     /// The asynchronous form of [`Self::propose`].
     pub async fn execute(&self, command: S::Command) -> Result<S::Output, RpcError> {
-        wait_for_completion(|completion| self.queue_command(None, command, completion)).await
+        let submit =
+            |completion| self.submit_command(None, command, Schedule::Immediate, completion);
+        wait_for_completion(submit).await
     }
 
     /// Like [`Self::execute`], but refused unless this node leads in `term`. It suits a command that
@@ -92,7 +118,9 @@ impl<S: StateMachine> Replica<S> {
         term: u64,
         command: S::Command,
     ) -> Result<S::Output, RpcError> {
-        wait_for_completion(|completion| self.queue_command(Some(term), command, completion)).await
+        let submit =
+            |completion| self.submit_command(Some(term), command, Schedule::Immediate, completion);
+        wait_for_completion(submit).await
     }
 
     /// Confirms with a quorum that this node leads (I3). After `on_completion` receives `Ok`, the
@@ -101,7 +129,7 @@ impl<S: StateMachine> Replica<S> {
         &self,
         on_completion: impl FnOnce(Result<(), RpcError>) + Send + 'static,
     ) {
-        self.queue_read(Completion::new(on_completion));
+        self.queue_read(self.bind_callback(on_completion));
     }
 
     /// The asynchronous form of [`Self::request_read_barrier`].
@@ -232,47 +260,69 @@ impl<S: StateMachine> Replica<S> {
         self.0.driver.send_event(Event::TransferLeadership(target));
     }
 
+    fn bind_callback<T>(
+        &self,
+        callback: impl FnOnce(Result<T, RpcError>) + Send + 'static,
+    ) -> Completion<T> {
+        Completion::new(callback).on_current_event_loop(&self.0.host.environment)
+    }
+
+    fn submit_command(
+        &self,
+        term: Option<u64>,
+        command: S::Command,
+        schedule: Schedule,
+        completion: Completion<S::Output>,
+    ) {
+        if let Err((completion, error)) = self.queue_command(term, command, schedule, completion) {
+            completion.complete(Err(error));
+        }
+    }
+
     fn queue_command(
         &self,
         term: Option<u64>,
         command: S::Command,
+        schedule: Schedule,
         completion: Completion<S::Output>,
-    ) {
-        if let Err(error) = self.refuse_if_diverged() {
-            return completion.complete(Err(error));
+    ) -> Result<(), Refusal<S::Output>> {
+        let SharedReplica { host, driver, .. } = &*self.0;
+        let (refusal, available_bytes) =
+            (self.check_command(&command), self.0.count_available_bytes());
+        let mut requests = self.0.requests.lock();
+        if let Err(error) = refusal.and_then(|()| requests.check_admission(term, available_bytes)) {
+            return Err((completion, error));
         }
-        if S::needs_second_voter(&command) && self.is_sole_voter() {
-            return completion.complete(Err(RpcError::Refused(format!(
+        let encode_command = |data: &mut Vec<u8>| S::encode_command(&command, data);
+        requests.push_command(encode_command, completion, host.options.max_entry_bytes)?;
+        let is_rescheduled = requests.advance_schedule(schedule);
+        drop(requests);
+        match schedule {
+            Schedule::Immediate if is_rescheduled => driver.send_event(Event::RequestQueued),
+            Schedule::Paced if is_rescheduled => host.pacer.schedule_driver(driver.clone()),
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn check_command(&self, command: &S::Command) -> Result<(), RpcError> {
+        self.refuse_if_diverged()?;
+        if self.is_sole_voter() && S::needs_second_voter(command) {
+            return Err(RpcError::Refused(format!(
                 "Raft group {} was recovered from one node, and accepts writes again once a second \
                  node with the log role has copied it",
                 self.0.group
-            ))));
+            )));
         }
-        let available_bytes = self.0.count_available_bytes();
-        let max_entry_bytes = self.0.host.options.max_entry_bytes;
-        let mut requests = self.0.requests.lock();
-        let result = match requests.check_admission(term, available_bytes) {
-            Ok(()) => requests.push_command(
-                |data| S::encode_command(&command, data),
-                completion,
-                max_entry_bytes,
-            ),
-            Err(error) => Err((completion, error)),
-        };
-        drop(requests);
-        self.finish_queueing(result);
+        Ok(())
     }
 
     fn queue_read(&self, completion: Completion<()>) {
         if let Err(error) = self.refuse_if_diverged() {
             return completion.complete(Err(error));
         }
-        let result = self.0.requests.lock().push_read(completion);
-        self.finish_queueing(result);
-    }
-
-    fn finish_queueing<T>(&self, is_first_request: Result<bool, Refusal<T>>) {
-        match is_first_request {
+        let is_first_read = self.0.requests.lock().push_read(completion);
+        match is_first_read {
             Ok(true) => self.0.driver.send_event(Event::RequestQueued),
             Ok(false) => {}
             Err((completion, error)) => completion.complete(Err(error)),

@@ -4,39 +4,19 @@ use std::collections::VecDeque;
 
 use piecelog_proto::{NodeId, RpcError, format_error};
 
+use crate::completion::{Completion, complete_all};
+
 /// The largest encoded command. An entry that holds it still fits in one frame.
 pub const MAX_COMMAND_BYTES: usize = 60 << 20;
 const MAX_QUEUED_READ_COUNT: usize = 1 << 18;
 
-type Callback<T> = Box<dyn FnOnce(Result<T, RpcError>) + Send>;
-
-/// A callback that runs exactly once. Dropping it reports `Interrupted`.
-pub(crate) struct Completion<T>(Option<Callback<T>>);
-
-impl<T> Completion<T> {
-    pub fn new(callback: impl FnOnce(Result<T, RpcError>) + Send + 'static) -> Self {
-        Self(Some(Box::new(callback)))
-    }
-
-    pub fn complete(mut self, result: Result<T, RpcError>) {
-        self.0.take().expect("the callback has not run")(result);
-    }
-}
-
-impl<T> Drop for Completion<T> {
-    fn drop(&mut self) {
-        if let Some(callback) = self.0.take() {
-            let message = "the node lost its leadership before the command was committed";
-            callback(Err(RpcError::Interrupted(message.into())));
-        }
-    }
-}
-
-pub(crate) fn complete_all<T>(
-    completions: impl IntoIterator<Item = Completion<T>>,
-    create_result: impl Fn() -> Result<T, RpcError>,
-) {
-    completions.into_iter().for_each(|completion| completion.complete(create_result()));
+/// When a queued command is logged, unless a later command is due sooner.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Schedule {
+    NextTick,
+    /// When the host's [`Pacer`](crate::pacer::Pacer) decides.
+    Paced,
+    Immediate,
 }
 
 /// The commands of one future entry.
@@ -51,6 +31,8 @@ pub(crate) struct RequestQueue<T> {
     leading_term: Option<u64>,
     leader: Option<NodeId>,
     batches: VecDeque<CommandBatch<T>>,
+    /// The earliest schedule of the commands in `batches`.
+    schedule: Schedule,
     byte_count: usize,
     reads: Vec<Completion<()>>,
 }
@@ -60,7 +42,8 @@ pub(crate) type Refusal<T> = (Completion<T>, RpcError);
 
 impl<T> RequestQueue<T> {
     pub fn new(leading_term: Option<u64>, leader: Option<NodeId>) -> Self {
-        Self { leading_term, leader, batches: VecDeque::new(), byte_count: 0, reads: Vec::new() }
+        let (batches, schedule, reads) = (VecDeque::new(), Schedule::NextTick, Vec::new());
+        Self { leading_term, leader, batches, schedule, byte_count: 0, reads }
     }
 
     /// Fails unless this node leads, in `term` if given, and at most `max_bytes` are queued.
@@ -74,13 +57,12 @@ impl<T> RequestQueue<T> {
         Ok(())
     }
 
-    /// Returns whether the command is the only one in the queue.
     pub fn push_command(
         &mut self,
         encode_command: impl FnOnce(&mut Vec<u8>),
         completion: Completion<T>,
         max_entry_bytes: usize,
-    ) -> Result<bool, Refusal<T>> {
+    ) -> Result<(), Refusal<T>> {
         if self.batches.back().is_none_or(|batch| batch.data.len() >= max_entry_bytes) {
             self.batches.push_back(CommandBatch { data: Vec::new(), completions: Vec::new() });
         }
@@ -99,11 +81,25 @@ impl<T> RequestQueue<T> {
         }
         batch.completions.push(completion);
         self.byte_count += length;
-        Ok(self.byte_count == length)
+        Ok(())
     }
 
-    pub fn pop_batch(&mut self) -> Option<CommandBatch<T>> {
-        self.batches.pop_front().inspect(|batch| self.byte_count -= batch.data.len())
+    /// Returns whether the queued commands had a later schedule, and now have `schedule`.
+    pub fn advance_schedule(&mut self, schedule: Schedule) -> bool {
+        let is_earlier = schedule > self.schedule && !self.batches.is_empty();
+        if is_earlier {
+            self.schedule = schedule;
+        }
+        is_earlier
+    }
+
+    pub fn pop_due_batch(&mut self) -> Option<CommandBatch<T>> {
+        let batch = self.batches.pop_front_if(|_| self.schedule == Schedule::Immediate)?;
+        self.byte_count -= batch.data.len();
+        if self.batches.is_empty() {
+            self.schedule = Schedule::NextTick;
+        }
+        Some(batch)
     }
 
     /// Returns whether the read is the only one in the queue.

@@ -38,6 +38,11 @@ pub trait StateMachine: Send + Sync + 'static {
     /// Applies a committed command. The effect must depend only on the state and the command.
     fn apply(&mut self, command: Self::Command) -> Self::Output;
 
+    /// Returns whether applying `command` usually takes microseconds, so that the driver may do it.
+    fn is_cheap(_command: &Self::Command) -> bool {
+        false
+    }
+
     /// Returns whether `command` is refused while the group has one voter, as after a recovery.
     fn needs_second_voter(_command: &Self::Command) -> bool {
         false

@@ -100,7 +100,7 @@ impl WriteAheadLog {
             replay.last_batch_number,
         );
         let tasks = vec![
-            environment.spawn(writer.run()),
+            environment.spawn_on_event_loop(environment.get_consensus_loop_index(), writer.run()),
             environment.spawn(watermarks.run_updates()),
             environment.spawn(wal.clone().prepare_segments(segment_sender)),
             environment.spawn(wal.clone().recycle_segments()),
@@ -168,7 +168,7 @@ impl WriteAheadLog {
     fn submit_record(&self, record: &Record, on_durable: Box<dyn FnOnce() + Send>) {
         let mut queue = self.queue.lock();
         let start_offset = queue.records.len();
-        codec::encode_into(record, &mut queue.records);
+        record.encode_into(&mut queue.records);
         self.queued_bytes.fetch_add(queue.records.len() - start_offset, Ordering::Relaxed);
         let previous_index = record.get_previous_index();
         queue.submissions.push(Submission { group: record.group, previous_index, on_durable });

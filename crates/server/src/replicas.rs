@@ -74,7 +74,9 @@ impl ReplicaManager {
         directory: &Path,
     ) -> Result<Arc<Self>, NodeError> {
         let (environment, node) = (&context.environment, context.node_id);
-        let raft_router = create_cluster_router(environment, config, node)?;
+        let consensus_loop =
+            environment.clone().bind_to_event_loop(environment.get_consensus_loop_index());
+        let raft_router = create_cluster_router(&consensus_loop, config, node)?;
         raft_router.install_map(context.cluster_router.get_map());
         let witness = DiskWitness::open(
             environment.clone(),

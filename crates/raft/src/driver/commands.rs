@@ -1,7 +1,6 @@
 //! Takes commands and read barriers from the request queue to the applier.
 
 use std::collections::VecDeque;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -12,9 +11,10 @@ use tokio::time::Instant;
 
 use super::reconfiguration::VoterChange;
 use super::{Driver, MAX_INFLIGHT_MESSAGES};
-use crate::applier::ApplierJob;
+use crate::applier::{ApplierJob, EntryJob, MAX_DRIVER_TURN};
+use crate::completion::{Completion, complete_all};
 use crate::log::{EntryId, LogEntry, LogPosition};
-use crate::requests::{Completion, RequestQueue, complete_all};
+use crate::requests::RequestQueue;
 use crate::{Leadership, StateMachine};
 
 /// This long after the last entry, another may exceed `max_uncommitted_entries`. Commands would
@@ -119,7 +119,7 @@ impl<S: StateMachine> Driver<S> {
                 .min(log.committed + MAX_INFLIGHT_MESSAGES as u64);
         }
         for index in log.last_index() + 1..=max_index {
-            let Some(mut batch) = self.replica.requests.lock().pop_batch() else { return };
+            let Some(mut batch) = self.replica.requests.lock().pop_due_batch() else { return };
             batch.data.shrink_to_fit();
             self.node.propose(Vec::new(), batch.data).expect("a leader accepts proposals");
             let position = LogPosition { term: self.node.raft.term, index };
@@ -165,18 +165,20 @@ impl<S: StateMachine> Driver<S> {
     /// leader with a slow disk delays nobody.
     pub(super) fn dispatch_committed_entries(&mut self) {
         let persisted_index = self.node.raft.raft_log.persisted;
+        let mut turn_end = None;
         for index in self.history.position().index + 1..=self.node.raft.raft_log.committed {
             let entry = self.node.store().log.iter_after(index - 1).next();
             let entry = entry.expect("a committed entry is in the log").clone();
             let id = entry.get_id(index);
             if entry.membership_command.is_empty() {
-                self.dispatch_commands(id, entry.data);
+                let deadline = *turn_end.get_or_insert_with(|| Instant::now() + MAX_DRIVER_TURN);
+                self.dispatch_commands(id, entry.data, deadline);
             } else if index > persisted_index || !self.dispatch_membership_entry(id, &entry) {
                 break;
             }
             if entry.is_state_check {
                 self.state_checks.dispatched_index = index;
-                self.send_job(ApplierJob::ComputeDigest);
+                self.applier.send_job(ApplierJob::ComputeDigest);
             }
         }
         let dispatched_index = self.history.position().index;
@@ -189,7 +191,7 @@ impl<S: StateMachine> Driver<S> {
         if let Some(barrier) = requests.and_then(|requests| requests.read_barrier.take_if(is_ready))
         {
             let ReadBarrier { min_index: index, completions, .. } = barrier;
-            self.send_job(ApplierJob::CompleteReads { index, completions });
+            self.applier.complete_reads(index, completions);
         }
     }
 
@@ -197,7 +199,7 @@ impl<S: StateMachine> Driver<S> {
     fn dispatch_membership_entry(&mut self, id: EntryId, entry: &LogEntry) -> bool {
         match codec::compact::decode(&entry.membership_command) {
             Ok(command) => {
-                self.dispatch_commands(id, Bytes::new());
+                self.dispatch_commands(id, Bytes::new(), Instant::now());
                 self.apply_membership_command(command);
             }
             Err(error) => {
@@ -208,13 +210,12 @@ impl<S: StateMachine> Driver<S> {
         !self.is_stopping
     }
 
-    fn dispatch_commands(&mut self, id: EntryId, commands: Bytes) {
+    fn dispatch_commands(&mut self, id: EntryId, commands: Bytes, deadline: Instant) {
         let (position, requests) = (id.position, self.leader_requests.as_mut());
         let completions =
             requests.and_then(|requests| requests.take_completions(position)).unwrap_or_default();
-        self.replica.unapplied_bytes.fetch_add(commands.len(), Ordering::Relaxed);
         self.snapshots.applied_bytes += commands.len() as u64;
-        self.send_job(ApplierJob::ApplyEntry { position, commands, completions });
+        self.applier.apply_entry(EntryJob::new(position, commands, completions), deadline);
         self.history.push_entry(id);
     }
 }

@@ -11,10 +11,10 @@ use tokio::time::Instant;
 use super::Driver;
 use crate::StateMachine;
 use crate::agreement::{Agreement, Comparisons, StateDigest};
+use crate::completion::Completion;
 use crate::history::History;
 use crate::log::LogEntry;
 use crate::message::{Probe, RaftMessage};
-use crate::requests::Completion;
 
 /// The pause between the checks of a group is at least this multiple of the time for its digest.
 const PAUSE_FACTOR: u32 = 100;

@@ -6,9 +6,9 @@ use tokio::time::Instant;
 
 use super::Driver;
 use crate::StateMachine;
+use crate::completion::Completion;
 use crate::log::LogEntry;
 use crate::membership::{MembershipChange, MembershipCommand};
-use crate::requests::Completion;
 
 /// Exceeds the number of elections that a forced survivor can have missed.
 const FORCED_TERM_STEP: u64 = 1_000_000;

@@ -136,7 +136,7 @@ impl<S: StateMachine> Driver<S> {
         self.submit_write(self.node.store().log.get_last_id(), false);
         self.snapshots.applied_bytes = 0;
         let (sender, chunks) = oneshot::channel();
-        self.send_job(ApplierJob::CaptureSnapshot(sender));
+        self.applier.send_job(ApplierJob::CaptureSnapshot(sender));
         let (history, membership) = (self.history.clone(), self.membership.clone());
         let metadata = SnapshotMetadata { history, membership };
         let (host, group) = (self.host.clone(), self.replica.group);
@@ -229,7 +229,8 @@ impl<S: StateMachine> Driver<S> {
         if self.node.snap().is_some() {
             self.history = metadata.history.clone();
             self.membership = metadata.membership.clone();
-            self.send_job(ApplierJob::InstallSnapshot { index: metadata.position().index, state });
+            self.applier
+                .send_job(ApplierJob::InstallSnapshot { index: metadata.position().index, state });
         }
     }
 

@@ -9,7 +9,7 @@ use std::io;
 
 use bytes::Bytes;
 use piecelog_proto::GroupId;
-use piecelog_proto::codec::{self, DecodeError, compact};
+use piecelog_proto::codec::{DecodeError, compact};
 use piecelog_segment::SegmentDirectory;
 
 use super::record::{DurableState, Record, TAGGED_BATCH_MARKER};
@@ -78,7 +78,7 @@ impl Replay {
         }
         while !records.is_empty() {
             self.apply_record(match tagged_body {
-                Some(_) => codec::take(&mut records)?,
+                Some(_) => Record::take_from(&mut records)?,
                 None => legacy::take_record(&mut records)?,
             });
         }

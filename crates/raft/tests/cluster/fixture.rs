@@ -47,6 +47,11 @@ impl StateMachine for NumberList {
         self.0.len()
     }
 
+    /// The driver and the applier's task thus take turns, also within an entry.
+    fn is_cheap((number, _): &Self::Command) -> bool {
+        number % 5 != 0
+    }
+
     fn continue_command(&mut self) -> bool {
         self.1.send_if_modified(|count| count.checked_sub(1).map(|left| *count = left).is_some())
     }

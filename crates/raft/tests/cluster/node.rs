@@ -68,7 +68,9 @@ pub async fn start_node<S: StateMachine + Default>(
         token: "node".into(),
         ca_certificate: None,
     };
-    let pool = ConnectionPool::new(environment.clone(), &access, PoolOptions::default());
+    let consensus_loop =
+        environment.clone().bind_to_event_loop(environment.get_consensus_loop_index());
+    let pool = ConnectionPool::new(consensus_loop, &access, PoolOptions::default());
     let peers = ClusterRouter::new(pool.map_err(io::Error::other)?);
     let name = map.nodes[&id].name.clone();
     peers.install_map(Arc::new(map));

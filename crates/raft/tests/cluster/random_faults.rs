@@ -33,11 +33,20 @@ fn send_requests(replica: &Replica<NumberList>, number: u64, history: &Arc<Mutex
         assert!(result.is_err() || reader.read_state().0.last().copied() >= expected, "stale read");
     });
     let history = history.clone();
-    replica.propose(create_command(number), move |result| match result {
+    let on_completion = move |result: Result<usize, _>| match result {
         Ok(length) => assert_eq!(history.lock().acknowledged.insert(length - 1, number), None),
         Err(RpcError::Interrupted(_)) => {}
         Err(_) => history.lock().refused.push(number),
-    });
+    };
+    match number % 7 {
+        0..3 => replica.propose(create_command(number), on_completion),
+        3..6 => replica.propose_paced(create_command(number), on_completion),
+        _ => {
+            if let Err(error) = replica.propose_lazily(create_command(number)) {
+                on_completion(Err(error));
+            }
+        }
+    }
 }
 
 /// Only one node per run loses data, which is what the fault model tolerates.
