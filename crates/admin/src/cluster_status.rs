@@ -57,6 +57,11 @@ pub struct ClusterStatus {
     pub repair_backlog_count: u64,
     /// The bytes that compacting all blocks that are due would write.
     pub compaction_backlog_bytes: u64,
+    pub sealed_bytes: u64,
+    /// The cold data that waits for its rewrite.
+    pub seal_backlog_bytes: u64,
+    /// The time until the first index is full, at its recent growth. `None` if no index grows.
+    pub index_full_seconds: Option<u64>,
     /// Ordered by name.
     pub nodes: Vec<NodeStatus>,
     /// The root group, followed by the log groups.
@@ -223,6 +228,11 @@ impl ClusterStatus {
             compaction_backlog_bytes: sum_logs(&raft_groups, |log| {
                 log.compaction_backlog.byte_count
             }),
+            sealed_bytes: sum_logs(&raft_groups, |log| log.sealed_bytes),
+            seal_backlog_bytes: sum_logs(&raft_groups, |log| log.sealing.backlog_bytes),
+            index_full_seconds: (raft_groups.iter())
+                .filter_map(|group| Some(group.log.as_ref()?.sealing.time_until_full?.as_secs()))
+                .min(),
             nodes,
             raft_groups,
             storage_groups,

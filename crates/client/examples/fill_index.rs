@@ -95,7 +95,9 @@ impl Writer {
         let (header, record) = self
             .create_request(extents.iter().map(|extent| ByteRange::new(extent.start, extent.end)));
         let (version, cleared) = (plan.version, vec![range]);
-        Ok(self.call_log(CommitImage { header, file, version, cleared, record }).await?)
+        Ok(self
+            .call_log(CommitImage { header, file, version, cleared, record, copies: vec![] })
+            .await?)
     }
 
     /// Returns a request that settles the earlier ones, and maps `ranges` to one new piece.

@@ -1,4 +1,4 @@
-//! Compaction, which rewrites fragmented blocks as images.
+//! Compaction, which rewrites fragmented blocks as images, and the rewrites of sealing.
 //!
 //! The leader of each log group runs a [`Scheduler`], which finds the images that pay.
 //! A storage node may run a worker, which takes tasks from the schedulers and performs them as an
@@ -11,7 +11,10 @@ mod failures;
 mod ranking;
 mod read_costs;
 mod scheduler;
+mod seal_queue;
+mod sealer;
 mod worker;
 
 pub use scheduler::{Scheduler, SchedulerOptions};
+pub use seal_queue::SealQueue;
 pub use worker::{WorkerOptions, start_worker};

@@ -6,11 +6,14 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use piecelog_history::{ImageInputs, ImageKey, ImageVersion, LogState};
-use piecelog_proto::compaction::{CompactionBacklog, CompactionTask, TakeCompactionTasks};
+use piecelog_proto::compaction::{
+    CompactionBacklog, CompactionTask, SealTask, TakeCompactionTasks, TakeSealTask,
+};
 use piecelog_proto::plan::ReadPlan;
 use piecelog_proto::{ByteRange, FileId, FileKey, GroupId, NodeId};
 use tokio::time::Instant;
 
+use crate::SealQueue;
 use crate::byte_budgets::ByteBudgets;
 use crate::candidate_scanner::CandidateScanner;
 use crate::failures::Failures;
@@ -63,6 +66,7 @@ struct SchedulerState {
     candidates: Vec<Rating>,
     /// By the result of [`get_task_key`].
     assignments: BTreeMap<ImageKey, Assignment>,
+    seal_queue: SealQueue,
 }
 
 pub struct Scheduler {
@@ -89,8 +93,20 @@ impl Scheduler {
     pub fn record_changes(&self, files: &[FileId]) {
         let files = BTreeSet::from_iter(files);
         if let Some(state) = &mut *self.state.lock() {
-            files.into_iter().for_each(|&file| state.scanner.add_file(file));
+            for &file in files {
+                state.scanner.add_file(file);
+                state.seal_queue.record_change(file);
+            }
         }
+    }
+
+    /// Does nothing while the scheduler is disabled.
+    pub fn update_seal_queue<T>(&self, update: impl FnOnce(&mut SealQueue) -> T) -> Option<T> {
+        self.state.lock().as_mut().map(|state| update(&mut state.seal_queue))
+    }
+
+    pub fn take_seal_task(&self, log: &LogState, request: &TakeSealTask) -> Option<SealTask> {
+        self.update_seal_queue(|queue| queue.take_task(log, request, self.options.task_timeout))?
     }
 
     /// Counts the fetches of `plan` toward the images of its blocks.
@@ -107,13 +123,14 @@ impl Scheduler {
         self.state.lock().as_ref().map(|state| state.scanner.get_backlog()).unwrap_or_default()
     }
 
-    /// Returns false only if [`Self::take_tasks`] would neither return a task nor make progress.
+    /// Returns false only if no request for a task would return one or make progress.
     /// Workers ask only while it is true.
     pub fn has_work(&self) -> bool {
         let is_busy = |state: &SchedulerState| {
             !(state.scanner.is_idle()
                 && state.candidates.is_empty()
                 && state.assignments.is_empty())
+                || state.seal_queue.has_work()
         };
         self.state.lock().as_ref().is_some_and(is_busy)
             || self.reads.lock().as_ref().is_some_and(|(_, files)| !files.is_empty())

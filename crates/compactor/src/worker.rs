@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use piecelog_client::{Client, ClientOptions};
-use piecelog_proto::compaction::{BLOCK_BYTES, CompactionTask, TakeCompactionTasks};
+use piecelog_proto::compaction::{BLOCK_BYTES, CompactionTask, TakeCompactionTasks, TakeSealTask};
 use piecelog_proto::log::VersionSelector;
 use piecelog_proto::log_activity::LogEvent;
 use piecelog_proto::{GroupId, NodeId, Result};
@@ -16,12 +16,15 @@ use piecelog_service::log_activity::LogActivityWatcher;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep};
 
+use crate::sealer::Sealer;
+
 #[derive(Clone, Debug)]
 pub struct WorkerOptions {
     /// The block size of the index, which is also the size of an image piece.
     pub block_bytes: u64,
     pub blocks_per_request: u32,
-    /// The most that one node uploads, which bounds the interference with other requests.
+    /// The most that one node uploads for compaction, and again for sealing. That bounds the
+    /// interference with other requests.
     pub max_bytes_per_second: u64,
     /// The first delay after a log group had no task. It doubles up to `max_poll_interval`.
     pub min_poll_interval: Duration,
@@ -43,6 +46,24 @@ impl Default for WorkerOptions {
     }
 }
 
+impl WorkerOptions {
+    pub(crate) fn get_client_options(&self) -> ClientOptions {
+        ClientOptions {
+            timeout: self.timeout,
+            piece_bytes: self.block_bytes as usize,
+            // The pin of the last task keeps superseded images until it is settled.
+            settlement_delay: self.min_poll_interval * 4,
+            ..ClientOptions::default()
+        }
+    }
+}
+
+#[derive(Clone, Copy)]
+enum TaskKind {
+    Compaction,
+    Sealing,
+}
+
 /// Runs the worker of a storage node until the task is dropped.
 pub fn start_worker(
     node_id: NodeId,
@@ -51,17 +72,14 @@ pub fn start_worker(
     options: WorkerOptions,
 ) -> Task {
     let environment = router.pool().environment().clone();
-    let client_options = ClientOptions {
-        timeout: options.timeout,
-        piece_bytes: options.block_bytes as usize,
-        // The pin of the last task keeps superseded images until it is settled.
-        settlement_delay: options.min_poll_interval * 4,
-        ..ClientOptions::default()
-    };
-    let client = Client::from_router(router, client_options).expect("the options are valid");
+    let sealer = Sealer::new(router.clone(), &options);
+    let client =
+        Client::from_router(router, options.get_client_options()).expect("the options are valid");
     let (execution_slot, throttle) =
         (Semaphore::new(1), Throttle::new(options.max_bytes_per_second));
-    environment.spawn(Worker { node_id, client, activity, options, execution_slot, throttle }.run())
+    environment.spawn(
+        Worker { node_id, client, activity, options, execution_slot, throttle, sealer }.run(),
+    )
 }
 
 struct Worker {
@@ -72,6 +90,7 @@ struct Worker {
     /// The log groups take turns. They are polled independently, because one may be unreachable.
     execution_slot: Semaphore,
     throttle: Throttle,
+    sealer: Sealer,
 }
 
 impl Worker {
@@ -83,7 +102,8 @@ impl Worker {
             for group in maps.borrow_and_update().list_log_groups() {
                 if !groups.contains(&group) {
                     groups.push(group);
-                    group_loops.push(self.serve_group(group));
+                    group_loops.push(self.serve_group(group, TaskKind::Compaction));
+                    group_loops.push(self.serve_group(group, TaskKind::Sealing));
                 }
             }
             tokio::select! {
@@ -94,15 +114,10 @@ impl Worker {
         }
     }
 
-    async fn serve_group(&self, group: GroupId) {
+    async fn serve_group(&self, group: GroupId, kind: TaskKind) {
         let WorkerOptions { min_poll_interval, max_poll_interval, .. } = self.options;
         let router = self.client.router();
-        let mut request = TakeCompactionTasks {
-            group,
-            worker: self.node_id,
-            max_block_count: self.options.blocks_per_request,
-            has_failed: false,
-        };
+        let mut has_failed = false;
         let mut poll_interval = max_poll_interval;
         let mut events = self.activity.subscribe_event(group, LogEvent::CompactionWork);
         loop {
@@ -111,15 +126,39 @@ impl Worker {
             }
             sleep(router.pool().environment().add_jitter(poll_interval)).await;
             poll_interval = max_poll_interval.min(poll_interval * 2);
-            while let Ok(tasks) =
-                router.call_group(group, &request, Instant::now() + self.options.timeout).await
-                && !tasks.is_empty()
-            {
-                request.has_failed = !self.perform_tasks(&tasks).await;
-                if request.has_failed {
+            while let Some(is_success) = self.take_and_perform(group, kind, has_failed).await {
+                has_failed = !is_success;
+                if has_failed {
                     break;
                 }
                 poll_interval = min_poll_interval;
+            }
+        }
+    }
+
+    /// Returns whether the next tasks succeeded, or `None` if the group has given none.
+    async fn take_and_perform(
+        &self,
+        group: GroupId,
+        kind: TaskKind,
+        has_failed: bool,
+    ) -> Option<bool> {
+        let (router, worker) = (self.client.router(), self.node_id);
+        let deadline = Instant::now() + self.options.timeout;
+        match kind {
+            TaskKind::Compaction => {
+                let max_block_count = self.options.blocks_per_request;
+                let request = TakeCompactionTasks { group, worker, max_block_count, has_failed };
+                let tasks = router.call_group(group, &request, deadline).await.ok();
+                Some(self.perform_tasks(&tasks.filter(|tasks| !tasks.is_empty())?).await)
+            }
+            TaskKind::Sealing => {
+                let request = TakeSealTask { group, worker, has_failed };
+                let task = router.call_group(group, &request, deadline).await.ok()??;
+                let result = self.sealer.perform_task(&task).await.inspect_err(|error| {
+                    tracing::debug!(file = %task.file.id, %error, "a sealing task failed");
+                });
+                Some(result.is_ok())
             }
         }
     }

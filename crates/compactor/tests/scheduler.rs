@@ -84,7 +84,7 @@ impl Fixture {
     fn commit_image_at(&mut self, version: Version, block_index: u64, data_ranges: &[ByteRange]) {
         let (header, record) = self.build_request(data_ranges);
         let cleared = vec![get_block_range(block_index)];
-        let image = CommitImage { header, file: FILE, version, cleared, record };
+        let image = CommitImage { header, file: FILE, version, cleared, record, copies: vec![] };
         self.log.apply(Command::CommitImage(image)).unwrap();
     }
 

@@ -22,6 +22,7 @@ pub fn validate_name(key: &str, name: &str) -> Result<()> {
 pub fn validate_settings(settings: &ClusterSettings) -> Result<()> {
     for (key, value, minimum) in [
         ("retention", settings.retention.window, Duration::ZERO),
+        ("seal_after", settings.seal_after, Duration::ZERO),
         ("lease_timeout", settings.lease_timeout, MIN_TIMEOUT),
         ("replacement_timeout", settings.replacement_timeout, MIN_TIMEOUT),
     ] {

@@ -35,6 +35,7 @@ const SETTINGS: ClusterSettings = ClusterSettings {
     replacement_timeout: Duration::from_secs(8),
     redundancy: Redundancy::Auto,
     max_index_bytes: 16 << 30,
+    seal_after: Duration::from_secs(1),
 };
 
 #[derive(Args)]

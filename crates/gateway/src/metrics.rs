@@ -38,6 +38,9 @@ const CLUSTER_GAUGES: &[ClusterMetric] = &[
     ("compaction_backlog_bytes", "Data that is due for compaction", |status| {
         status.compaction_backlog_bytes
     }),
+    ("seal_backlog_bytes", "Cold data that waits for its rewrite", |status| {
+        status.seal_backlog_bytes
+    }),
 ];
 
 const CLUSTER_COUNTERS: &[ClusterMetric] = &[

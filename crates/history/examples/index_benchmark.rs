@@ -268,7 +268,14 @@ impl Benchmark {
             return Duration::ZERO;
         }
         let (header, record) = self.create_request(&self.list_extents(range));
-        let image = CommitImage { header, file: FILE, version, cleared: vec![range], record };
+        let image = CommitImage {
+            header,
+            file: FILE,
+            version,
+            cleared: vec![range],
+            record,
+            copies: vec![],
+        };
         self.time_command(Command::CommitImage(image))
     }
 

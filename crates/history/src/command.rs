@@ -24,7 +24,7 @@ use piecelog_proto::publication::{
 use piecelog_proto::{FileId, LeaseId, Version};
 use serde::{Deserialize, Serialize};
 
-use crate::CommitStep;
+use crate::{ColdBlocks, CommitStep};
 
 /// The output of a command is [`Output::Done`] unless its variant states another.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -140,6 +140,8 @@ pub enum Command {
     AcquireDelegation(AcquireDelegation),
     /// Also revokes a delegation.
     ReleaseDelegation(ReleaseDelegation),
+    /// Moves the blocks into their extents, except those that have changed or have work left.
+    SealBlocks(Vec<ColdBlocks>),
 }
 
 /// A commit whose record has no pieces, and whose runs refer to `data` as piece 0.

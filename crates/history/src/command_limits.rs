@@ -4,6 +4,7 @@
 
 use std::ops::Range;
 
+use piecelog_proto::compaction::MAX_IMAGE_COPIES;
 use piecelog_proto::gateway::AddTimedPin;
 use piecelog_proto::limits::MAX_SETTLED_RANGES;
 use piecelog_proto::log::delegations::AcquireDelegation;
@@ -53,6 +54,13 @@ impl Command {
             | Self::ReclaimLocks(ReclaimLocks { header, .. })
             | Self::SetRetention(SetRetention { header, .. })
             | Self::DeclineInline(header) => check_settled(&header.settled),
+            Self::CommitImage(image) if image.copies.len() > MAX_IMAGE_COPIES => {
+                Err(format_error!(
+                    InvalidArgument,
+                    "{} copies of an image exceed the limit of {MAX_IMAGE_COPIES}",
+                    image.copies.len()
+                ))
+            }
             Self::SettleLease { settled, .. } => check_settled(settled),
             _ => Ok(()),
         }

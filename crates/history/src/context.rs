@@ -7,6 +7,7 @@ use piecelog_proto::{Result, format_error};
 use serde::{Deserialize, Serialize};
 use triomphe::Arc;
 
+use crate::block::Extent;
 use crate::change_log::ChangeLog;
 use crate::deaths::DeathQueues;
 use crate::file::File;
@@ -57,6 +58,25 @@ pub(crate) struct Totals {
     pub last_commit_ms: u64,
 }
 
+/// Counters over all extents. Restoring them counts these again.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct SealedTotals {
+    pub memory_bytes: u64,
+    pub data_bytes: u64,
+}
+
+impl SealedTotals {
+    pub fn add_extent(&mut self, extent: &Extent) {
+        self.memory_bytes += extent.count_memory_bytes();
+        self.data_bytes = self.data_bytes.wrapping_add(extent.data_bytes);
+    }
+
+    pub fn remove_extent(&mut self, extent: &Extent) {
+        self.memory_bytes -= extent.count_memory_bytes();
+        self.data_bytes = self.data_bytes.wrapping_sub(extent.data_bytes);
+    }
+}
+
 /// The deferrable work that the current command may still do, in units of about 25 ns.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Budget(pub usize);
@@ -76,6 +96,7 @@ pub(crate) struct Context {
     pub feature_level: u32,
     pub clock: Clock,
     pub totals: Totals,
+    pub sealed_totals: SealedTotals,
     pub revisions: Revisions,
     /// The entries that are visible runs of images. Restoring the blocks counts them again.
     pub image_run_count: u64,
@@ -106,6 +127,7 @@ impl Context {
             feature_level: 0,
             clock: Clock::default(),
             totals: Totals::default(),
+            sealed_totals: SealedTotals::default(),
             revisions: Revisions::default(),
             image_run_count: 0,
             packing_saved_bytes: 0,
@@ -185,6 +207,7 @@ impl Context {
     fn count_other_bytes(&self) -> u64 {
         let lease_count = if self.has_feature_level(3) { self.leases.expired_count } else { 0 };
         self.totals.block_count * EMPTY_BLOCK_BYTES
+            + self.sealed_totals.memory_bytes
             + lease_count * EXPIRED_LEASE_BYTES
             + self.totals.version_count * 40
             + self.pieces.len() as u64 * 64

@@ -23,7 +23,7 @@ use self::schedule::Schedule;
 use crate::IndexChanges;
 use crate::block::Overwrites;
 use crate::file::File;
-use crate::leases::LeaseTable;
+use crate::leases::{LeaseTable, Liveness};
 use crate::owner_map::OwnerMap;
 use crate::packs::{PACK_LEASE, PackTable};
 use crate::pieces::{PieceTable, SequenceKey};
@@ -37,11 +37,18 @@ pub struct IndexSnapshot {
     pub(crate) leases: LeaseTable,
     pub(crate) pieces: PieceTable,
     pub(crate) packs: PackTable,
+    pub(crate) max_rewind_entries: usize,
 }
 
 impl IndexSnapshot {
     pub fn get_piece_state(&self, piece: SequenceKey) -> PieceState {
         self.leases.get_piece_state(piece)
+    }
+
+    /// Returns whether the block is sealed, and shows the whole of each of its pieces.
+    fn has_whole_pieces(&self, (file, block_index): BlockKey) -> bool {
+        let extent = self.files.get(&file).and_then(|file| file.index.find_extent(block_index));
+        extent.is_some_and(|(extent, offset)| extent.partial_blocks >> offset & 1 == 0)
     }
 
     fn is_settled(&self, piece: SequenceKey) -> bool {
@@ -141,8 +148,12 @@ impl DeadChunkFinder {
         }
         let counted = snapshot.pieces.get(&piece);
         if let Some(BlockRanges(ranges)) = self.locations.get_mut(&piece) {
-            if counted.is_some() {
-                ranges.retain(|(file, _)| snapshot.files.contains_key(file));
+            // Unsealing a block of such a range records all blocks of its pieces as changed.
+            ranges.retain(|(file, indexes)| {
+                snapshot.files.contains_key(file)
+                    && !indexes.clone().all(|index| snapshot.has_whole_pieces((*file, index)))
+            });
+            if counted.is_some() && !ranges.is_empty() {
                 for (file, indexes) in ranges.clone() {
                     for index in indexes {
                         self.visit_block(snapshot, (file, index), Version(u64::MAX), round);
@@ -153,6 +164,9 @@ impl DeadChunkFinder {
             }
         }
         let references = round.references.get_mut(&piece)?;
+        if snapshot.leases.get_liveness(piece) == Liveness::Sealed {
+            return None;
+        }
         let (length, entry_count) = counted
             .map_or((references.first_entry_bytes, 1), |piece| (piece.length, piece.entry_count));
         // Further entries may be in other blocks, in pending copies, or above their file's floor.
@@ -190,7 +204,10 @@ impl DeadChunkFinder {
         else {
             return;
         };
-        let Some(block) = file.index.blocks.get(key.1) else { return };
+        if snapshot.has_whole_pieces(key) {
+            return;
+        }
+        let Some(block) = &file.index.get_block(key.1) else { return };
         self.overwrites.analyze_block(block, &file.versions, &mut self.owner_map);
         let Overwrites { entries, dead_entries, dead_ranges, holds, .. } = &self.overwrites;
         holds.iter().for_each(|&hold| self.schedule.wait_for_release(key, hold));

@@ -210,7 +210,7 @@ impl File {
 
     pub fn is_removable(&self) -> bool {
         self.is_deleted
-            && self.index.blocks.is_empty()
+            && self.index.count_blocks() == 0
             && self.index.pending_copies.is_empty()
             && self.index.staged_copies.is_empty()
             && !self.versions.has_holds()

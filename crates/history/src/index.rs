@@ -6,6 +6,7 @@
 mod changes;
 mod conflicts;
 mod copy;
+mod extents;
 mod hidden_copies;
 mod insertion;
 mod pending_copy;
@@ -27,7 +28,7 @@ pub(crate) use self::insertion::{PlacedRecord, estimate_deferred_work, estimate_
 pub(crate) use self::pending_copy::{CopySource, PendingCopy};
 pub(crate) use self::resolution::PlanBuilder;
 pub(crate) use self::view::IndexView;
-use crate::block::Block;
+use crate::block::{Block, Extent};
 use crate::context::Context;
 use crate::paged_map::PagedMap;
 use crate::pieces::SequenceKey;
@@ -71,9 +72,17 @@ impl From<&Block> for BlockSummary {
 /// A snapshot encodes the blocks and copies separately, and restoring them rebuilds the skipped fields.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct BlockIndex {
-    /// The blocks that have entries, by block index.
+    /// The unsealed blocks that have entries, by block index.
     #[serde(skip)]
     pub blocks: PagedMap<Arc<Block>>,
+    /// By extent index. None is empty.
+    #[serde(skip)]
+    pub extents: PagedMap<Arc<Extent>>,
+    #[serde(skip)]
+    sealed_block_count: u64,
+    /// Like `held_blocks`, with the indexes of extents.
+    #[serde(skip)]
+    held_extents: OrdSet<(Version, u64)>,
     /// The number of entries in `blocks`.
     #[serde(skip)]
     entry_count: u64,
@@ -112,21 +121,22 @@ impl BlockIndex {
         Ok(())
     }
 
-    /// Applies `update` to a block, which is created if it is absent and removed if it ends empty.
+    /// Applies `update` to a block, which is unsealed or created first, and removed if it ends empty.
     fn update_block(
         &mut self,
         block_index: u64,
         context: &mut Context,
         update: impl FnOnce(&mut Block, &mut Context),
     ) {
-        let block = Arc::make_mut(match self.blocks.get_mut(block_index) {
-            Some(block) => block,
+        let (before, block) = match self.blocks.get_mut(block_index) {
+            Some(block) => (BlockSummary::from(&**block), block),
             None => {
                 context.totals.block_count += 1;
-                self.blocks.insert(block_index, Arc::default())
+                let block = self.take_sealed_block(block_index, context).unwrap_or_default();
+                (BlockSummary::default(), self.blocks.insert(block_index, Arc::new(block)))
             }
-        });
-        let before = BlockSummary::from(&*block);
+        };
+        let block = Arc::make_mut(block);
         let previous_version = block.last_version;
         update(block, context);
         if block.last_version != previous_version {
@@ -179,7 +189,11 @@ impl BlockIndex {
         let block = self.blocks.get(block_index);
         VISIT_UNITS
             + self.pending_copies.len() * ENTRY_UNITS
-            + block.map_or(0, |block| block.count_examined_entries(version))
+            + match block {
+                Some(block) => block.count_examined_entries(version),
+                None => (self.find_extent(block_index))
+                    .map_or(0, |(extent, _)| extent.estimate_decoding_units()),
+            }
     }
 
     /// Schedules the pruning of what was kept for `version`, which is no longer retained.
@@ -224,8 +238,11 @@ impl BlockIndex {
         match self.held_blocks.get_next(&(hold, 0)).copied() {
             Some(key) if key.0 == hold => self.held_blocks.remove(&key),
             _ => {
-                self.released_holds.remove(&hold);
-                None
+                let block_index = self.find_sealed_held_block(hold);
+                if block_index.is_none() {
+                    self.released_holds.remove(&hold);
+                }
+                Some((hold, block_index?))
             }
         }
     }

@@ -23,15 +23,18 @@ mod packs;
 mod paged_map;
 mod pieces;
 mod prefetch;
+mod seal_planner;
 mod state;
 mod versions;
 
+pub use block::{BLOCKS_PER_EXTENT, BlockMask};
 pub use change_log::IndexChanges;
 pub use command::{Command, CommitInline, Output};
 pub use dead_chunks::{DeadChunkFinder, IndexSnapshot};
 pub use file::CommitStep;
 pub use options::HistoryOptions;
+pub use seal_planner::{Rewrite, SealPlan, SealPlanner, SealRound};
 pub use state::{
-    DIGEST_VERSION, FileStatistics, ImageInputs, ImageKey, ImageVersion, LogState, PinScanner,
-    Revisions,
+    ColdBlocks, DIGEST_VERSION, FileStatistics, ImageInputs, ImageKey, ImageVersion, LogState,
+    PinScanner, Revisions,
 };

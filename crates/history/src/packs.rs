@@ -41,11 +41,16 @@ pub(crate) struct Pack {
     pub content: PackContent,
     /// For each chunk, the number of index entries that refer to any of its bytes.
     pub entry_counts: Vec<u32>,
+    /// The length of the copied entries, less that of all released ones. It only tells sealing that
+    /// the data is shared.
+    #[serde(default)]
+    pub copied_bytes: u64,
 }
 
 impl Default for Pack {
     fn default() -> Self {
-        Self { content: PackContent::Inline(BytesMut::new()), entry_counts: Vec::new() }
+        let content = PackContent::Inline(BytesMut::new());
+        Self { content, entry_counts: Vec::new(), copied_bytes: 0 }
     }
 }
 
@@ -141,6 +146,11 @@ impl PackTable {
         counts.iter_mut().for_each(|count| *count += 1);
     }
 
+    pub fn record_copy(&mut self, number: u64, byte_count: u32) {
+        let pack = self.get_pack_mut(number);
+        pack.copied_bytes = pack.copied_bytes.saturating_add(byte_count.into());
+    }
+
     fn get_pack_mut(&mut self, number: u64) -> &mut Pack {
         Arc::make_mut(self.by_number.get_mut(number).expect("a referenced pack exists"))
     }
@@ -150,6 +160,7 @@ impl Context {
     /// Removes the pack with its last reference.
     pub fn release_pack_reference(&mut self, number: u64, offsets: Range<u32>) {
         let pack = self.packs.get_pack_mut(number);
+        pack.copied_bytes = pack.copied_bytes.saturating_sub(offsets.len() as u64);
         let counts = &mut pack.entry_counts[get_chunk_indexes(offsets)];
         counts.iter_mut().for_each(|count| *count -= 1);
         if !counts.contains(&0) {

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::block::Entry;
 use crate::context::Context;
-use crate::leases::Liveness;
+use crate::leases::{LeaseTable, Liveness};
 
 /// The deaths that a log group with fewer live pieces keeps.
 const MIN_DEATH_QUEUE_LENGTH: u64 = 1 << 15;
@@ -42,7 +42,7 @@ pub(crate) struct LivePiece {
     /// The reference count: the number of index entries that refer to the piece.
     pub entry_count: u64,
     /// The total length of those entries.
-    referenced_bytes: u64,
+    pub referenced_bytes: u64,
 }
 
 impl LivePiece {
@@ -53,6 +53,12 @@ impl LivePiece {
     pub fn add_reference(&mut self, byte_count: u32) {
         self.entry_count += 1;
         self.referenced_bytes += u64::from(byte_count);
+    }
+}
+
+impl LeaseTable {
+    pub fn get_liveness(&self, (id, sequence): SequenceKey) -> Liveness {
+        self.get(id).map_or(Liveness::Unreferenced, |lease| lease.pieces.get_liveness(sequence))
     }
 }
 
@@ -84,6 +90,7 @@ impl Context {
                 self.totals.piece_bytes += u64::from(piece.length);
             }
             Liveness::Exclusive => piece.add_reference(piece.length),
+            Liveness::Sealed => panic!("I6: the sealed piece {key:?} gets a reference"),
             Liveness::Counted => {
                 let counted = &mut self.pieces[&key];
                 counted.entry_count += piece.entry_count;
@@ -99,12 +106,38 @@ impl Context {
         }
     }
 
+    /// Drops the reference count of a settled piece, if its only references are the `block_count`
+    /// entries of a span that shows all of it.
+    pub fn seal_piece(&mut self, key: SequenceKey, block_count: u32) {
+        let Some(counted) = self.pieces.get(&key) else { return };
+        self.changes.record_piece(key);
+        let lease = self.leases.get_mut(key.0).expect("a referenced lease exists");
+        if counted.entry_count == block_count.into() && lease.is_settled(key.1) {
+            let liveness = if block_count == 1 { Liveness::Exclusive } else { Liveness::Sealed };
+            lease.pieces.replace_liveness(key.1, liveness);
+            self.pieces.remove(&key);
+        }
+    }
+
+    /// Reverts [`Self::seal_piece`] for the piece of a span of `length` bytes.
+    pub fn unseal_piece(&mut self, key: SequenceKey, block_count: u32, length: u32) {
+        if self.leases.get_liveness(key) == Liveness::Sealed {
+            let lease = self.leases.get_mut(key.0).expect("a referenced lease exists");
+            lease.pieces.replace_liveness(key.1, Liveness::Counted);
+            let (entry_count, referenced_bytes) = (block_count.into(), length.into());
+            self.pieces.insert(key, LivePiece { length, entry_count, referenced_bytes });
+        }
+    }
+
     /// Counts the piece references of copies of entries that are in the index.
     pub fn share_entries(&mut self, entries: &[Entry]) {
         for same_piece in entries.chunk_by(|left, right| left.get_piece() == right.get_piece()) {
             if let Some(number) = same_piece[0].get_pack_number() {
                 for entry in same_piece {
                     self.packs.add_reference(number, entry.get_piece_offsets());
+                    if self.has_feature_level(4) {
+                        self.packs.record_copy(number, entry.count_bytes());
+                    }
                 }
             } else if let Some(address) = same_piece[0].get_piece() {
                 let mut piece = LivePiece::new(same_piece[0].count_bytes());
@@ -128,10 +161,9 @@ impl Context {
         let (id, sequence) = piece.key;
         let lease = self.leases.get_mut(id).expect("a referenced lease exists");
         let liveness = lease.pieces.replace_liveness(sequence, Liveness::Unreferenced);
-        assert_ne!(
-            liveness,
-            Liveness::Unreferenced,
-            "I6: the released piece {:?} has no reference",
+        assert!(
+            matches!(liveness, Liveness::Exclusive | Liveness::Counted),
+            "I6: the released piece {:?} is {liveness:?}",
             piece.key
         );
         if liveness == Liveness::Counted {

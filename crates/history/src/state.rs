@@ -16,6 +16,7 @@ mod reclamation;
 mod recovery;
 mod requests;
 mod revisions;
+mod sealing;
 mod snapshot;
 mod space;
 mod statistics;
@@ -39,6 +40,7 @@ use self::maintenance::Timer;
 pub use self::pins::PinScanner;
 pub use self::revisions::Revisions;
 use self::revisions::track_tag_changes;
+pub use self::sealing::ColdBlocks;
 use self::statistics::BusyFiles;
 pub use self::statistics::FileStatistics;
 use crate::context::{Budget, Clock, Context};
@@ -136,6 +138,7 @@ impl LogState {
             Command::StorePack(request) => return self.store_pack(&request),
             Command::CommitStep(step) => return self.apply_commit_step(step),
             Command::AdvanceCopies { file } => self.advance_copies(file),
+            Command::SealBlocks(selections) => self.seal_blocks(selections),
             Command::AcquirePin(request) => return self.acquire_pin(&request),
             Command::CommitImage(request) => return self.apply_image(request),
             Command::AddTag(request) => return self.add_tag(&request),

@@ -22,6 +22,7 @@ use super::leader::LeaderState;
 use super::long_polls::Subscriptions;
 use super::path_changes::PathChanges;
 use super::query_threads::QueryThreads;
+use super::sealing::IndexGrowth;
 
 pub(super) struct LogGroup {
     pub context: NodeContext,
@@ -40,6 +41,7 @@ pub(super) struct LogGroup {
     pub scheduler: Scheduler,
     /// `Some` while this node leads.
     pub dead_chunks: Mutex<Option<DeadChunkQueue>>,
+    pub index_growth: Mutex<IndexGrowth>,
     /// Lets one scan for a space report or for pins run at a time.
     pub space_scan: tokio::sync::Mutex<()>,
     /// Caches the success of [`Self::require_migration`], so that requests take no state lock for it.
@@ -70,6 +72,7 @@ impl LogGroup {
             query_threads,
             scheduler: Scheduler::new(scheduler),
             dead_chunks: Mutex::default(),
+            index_growth: Mutex::default(),
             space_scan: tokio::sync::Mutex::default(),
             is_migrated: AtomicBool::new(false),
         }
@@ -102,6 +105,7 @@ impl LogGroup {
             live_piece_bytes: status.live_piece_bytes.saturating_sub(dead_bytes.unwrap_or(0)),
             omits_freed_chunks: dead_bytes.is_some(),
             compaction_backlog: backlog.unwrap_or_default(),
+            sealing: self.get_seal_status(),
             ..status
         }
     }

@@ -36,6 +36,7 @@ impl LogGroup {
                 biased;
                 _ = leaderships.wait_for(|current| *current != leadership) => {}
                 _ = join(self.collect_changes(&changes), self.find_dead_chunks(&changes)) => {}
+                () = self.run_sealing() => {}
             }
             self.reset_watchers(None);
         }

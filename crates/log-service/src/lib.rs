@@ -22,6 +22,7 @@ mod path_changes;
 mod pins;
 mod queries;
 mod query_threads;
+mod sealing;
 mod service_clock;
 mod stale_reads;
 

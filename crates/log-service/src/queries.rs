@@ -95,6 +95,7 @@ impl GroupRoutes<'_> {
         self.add_async_handler(get_space_report, |request| request.group);
         self.add_async_handler(get_piece_states, |request| request.group);
         self.add_handler(take_compaction_tasks, |request| request.group);
+        self.add_handler(super::sealing::take_seal_task, |request| request.group);
         self.add_handler(list_dead_pieces, |request| request.group);
         self.add_handler(list_live_chunks, |request| request.group);
         self.add_handler(list_dead_chunks, |request| request.group);

@@ -82,6 +82,8 @@ pub struct ClusterSettings {
     pub redundancy: Redundancy,
     /// The limit for the index memory of each log group.
     pub max_index_bytes: u64,
+    /// Data that has had no write for this long is sealed. An index near its limit shortens it.
+    pub seal_after: Duration,
 }
 
 impl Default for ClusterSettings {
@@ -92,6 +94,7 @@ impl Default for ClusterSettings {
             replacement_timeout: Duration::from_secs(120),
             redundancy: Redundancy::Auto,
             max_index_bytes: 16 << 30,
+            seal_after: Duration::from_mins(30),
         }
     }
 }

@@ -24,7 +24,7 @@ pub use self::lease_handle::{LeaseHandle, LeaseSecret};
 pub use self::stale_reads::{GetRenameRevision, MinimumState, RecordRename};
 use crate::cluster::RetentionPolicy;
 use crate::codec::compact;
-use crate::compaction::CompactionBacklog;
+use crate::compaction::{CompactionBacklog, ImageCopy, SealStatus};
 use crate::plan::ReadPlan;
 use crate::record::Record;
 use crate::{
@@ -156,6 +156,9 @@ pub struct CommitImage {
     pub cleared: Vec<ByteRange>,
     #[serde(with = "compact")]
     pub record: Record,
+    /// Further versions that get the image, if their entries in its one `cleared` range are equal.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub copies: Vec<ImageCopy>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -285,6 +288,9 @@ pub struct LogGroupStatus {
     pub index_bytes: u64,
     /// What counts toward the limit of the index.
     pub charged_index_bytes: u64,
+    /// The data that sealed blocks refer to. Shared data counts for each file and version.
+    #[serde(default)]
+    pub sealed_bytes: u64,
     /// The data of inline writes that is not on storage nodes yet.
     pub inline_bytes: u64,
     /// The number of versions ever created, and the bytes that they wrote.
@@ -294,6 +300,9 @@ pub struct LogGroupStatus {
     pub busy_files: Vec<FileActivity>,
     /// Only the leader knows it.
     pub compaction_backlog: CompactionBacklog,
+    /// Only the leader knows it.
+    #[serde(default)]
+    pub sealing: SealStatus,
 }
 
 impl LogGroupStatus {

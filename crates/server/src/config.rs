@@ -105,6 +105,9 @@ pub struct InitialSettings {
     pub redundancy: Redundancy,
     #[serde(serialize_with = "serialize_exact_size", deserialize_with = "deserialize_size")]
     pub max_index_size: ByteSize,
+    #[serde(serialize_with = "humantime_serde::serialize")]
+    #[serde(deserialize_with = "deserialize_duration")]
+    pub seal_after: Duration,
 }
 
 /// The text form of a [`ByteSize`] is rounded.
@@ -130,6 +133,7 @@ impl InitialSettings {
             replacement_timeout: self.replacement_timeout,
             redundancy: self.redundancy,
             max_index_bytes: self.max_index_size.0,
+            seal_after: self.seal_after,
         }
     }
 }
@@ -144,6 +148,7 @@ impl From<ClusterSettings> for InitialSettings {
             replacement_timeout: settings.replacement_timeout,
             redundancy: settings.redundancy,
             max_index_size: ByteSize(settings.max_index_bytes),
+            seal_after: settings.seal_after,
         }
     }
 }

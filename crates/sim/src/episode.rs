@@ -10,6 +10,7 @@ mod former_members;
 mod log_growth;
 pub(crate) mod recovery;
 mod replica_histories;
+mod sealing;
 mod small_stores;
 
 use std::rc::Rc;
@@ -98,6 +99,9 @@ pub enum Episode {
     /// Under transient faults, log groups are added. A founder stops, or its disk is wiped or restored
     /// from the time of the formation. Files in the new groups must survive.
     LogGrowth,
+    /// Cold files with tags, pins, clones and restores are sealed under transient faults or with full
+    /// disks. Their versions, diffs and conditions must not change.
+    Sealing,
 }
 
 impl Episode {
@@ -135,6 +139,7 @@ impl Episode {
             Self::GrowthUnderLoad => script.add_nodes_under_load().await?,
             Self::GrowthOfSmallStores => script.add_nodes_to_small_stores().await?,
             Self::LogGrowth => script.add_log_groups().await?,
+            Self::Sealing => script.seal_cold_files().await?,
         }
         tracing::info!(episode = ?self, "episode ends");
         Ok(())

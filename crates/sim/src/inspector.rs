@@ -26,6 +26,8 @@ use crate::node::SimulatedNode;
 /// The time within which the cluster must reach an expected state once all faults have ended.
 pub(crate) const CONVERGENCE_TIMEOUT: Duration = Duration::from_secs(120);
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
+/// The time that a healthy cluster needs to rewrite and seal a cold file, and to reclaim its pieces.
+const SEALING_DURATION: Duration = Duration::from_secs(8);
 const CALL_TIMEOUT: Duration = Duration::from_secs(2);
 pub(crate) const INSPECTOR_HOST: &str = "inspector";
 
@@ -147,6 +149,18 @@ impl Inspector {
             self.archive_content.borrow_mut().extend(&data);
             self.archive_file.append(data.into()).await.context("the archive write failed")?;
         }
+        Ok(())
+    }
+
+    /// Waits until some data is sealed, and the chunks that this has made dead are released.
+    pub(crate) async fn wait_until_sealed(&self) -> Result<()> {
+        wait_until("cold data is sealed", async || {
+            let status = piecelog_admin::collect_cluster_status(&self.client).await;
+            ensure!(status.sealed_bytes > 0, "no block is sealed");
+            Ok(())
+        })
+        .await?;
+        sleep(SEALING_DURATION).await;
         Ok(())
     }
 

@@ -34,6 +34,7 @@ pub(crate) fn generate_settings(random: &Random) -> InitialSettings {
         history_size: ByteSize(random.choose_value(&[0, 0, 64 << 10])),
         lease_timeout: choose_seconds(random, &[2, 4, 10]),
         replacement_timeout: choose_seconds(random, &[1, 5, 20]),
+        seal_after: choose_seconds(random, &[0, 1, 3]),
         ..InitialSettings::default()
     }
 }

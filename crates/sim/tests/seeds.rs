@@ -73,5 +73,6 @@ define_tests! {
     log_groups_are_added_under_faults: Some(Episode::LogGrowth), 8;
     a_former_member_revives_no_group: Some(Episode::FormerMemberReturns), 4;
     a_voter_without_snapshots_rejoins_beside_a_restored_one: Some(Episode::LostSnapshots), 8;
+    sealing_changes_no_version_diff_or_condition: Some(Episode::Sealing), 8;
     a_forked_voter_is_reported_and_repaired: Some(Episode::ForkedGroups), 8;
 }

@@ -47,7 +47,7 @@ pub struct InitCommand {
     /// Add the nodes to the cluster whose files are in DIR
     #[arg(long)]
     #[arg(conflicts_with_all = ["no_tls", "log_group_count", "retention", "history_size"])]
-    #[arg(conflicts_with_all = ["lease_timeout", "replacement_timeout", "redundancy", "max_index_size"])]
+    #[arg(conflicts_with_all = ["lease_timeout", "replacement_timeout", "redundancy", "max_index_size", "seal_after"])]
     add: bool,
     /// Send tokens and data unencrypted
     #[arg(long)]

@@ -50,6 +50,9 @@ pub struct SettingsArguments {
     /// Limit for the index memory of each log group (16GiB in a new cluster)
     #[arg(long, value_name = "SIZE", value_parser = parse_size)]
     max_index_size: Option<u64>,
+    /// Time without a write after which data is sealed into large extents (30m in a new cluster)
+    #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
+    seal_after: Option<Duration>,
 }
 
 fn create_redundancy_parser() -> impl TypedValueParser<Value = Redundancy> {
@@ -67,6 +70,7 @@ impl SettingsArguments {
             self.replacement_timeout.unwrap_or(settings.replacement_timeout);
         settings.redundancy = self.redundancy.unwrap_or(settings.redundancy);
         settings.max_index_bytes = self.max_index_size.unwrap_or(settings.max_index_bytes);
+        settings.seal_after = self.seal_after.unwrap_or(settings.seal_after);
         settings
     }
 
@@ -82,6 +86,7 @@ impl SettingsArguments {
             "replacement_timeout_seconds": settings.replacement_timeout.as_secs_f64(),
             "redundancy": settings.redundancy,
             "max_index_bytes": settings.max_index_bytes,
+            "seal_after_seconds": settings.seal_after.as_secs_f64(),
         });
         let text = format!(
             "retention:           {}\n\
@@ -89,13 +94,15 @@ impl SettingsArguments {
              lease timeout:       {}\n\
              replacement timeout: {}\n\
              redundancy:          {}\n\
-             max index size:      {}",
+             max index size:      {}\n\
+             seal after:          {}",
             format_duration(settings.retention.window),
             format_size(settings.retention.history_bytes),
             format_duration(settings.lease_timeout),
             format_duration(settings.replacement_timeout),
             settings.redundancy,
             format_size(settings.max_index_bytes),
+            format_duration(settings.seal_after),
         );
         options.print_change(&report, text);
         Ok(())

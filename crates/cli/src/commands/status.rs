@@ -130,7 +130,8 @@ fn format_totals(status: &ClusterStatus) -> String {
     format!(
         "Data:    {} retained, {} awaiting reclamation (one copy)\n\
          Disks:   {} used, {} free, in {} storage groups ({} coded)\n\
-         Backlog: {} pieces to repair, {} to compact",
+         Backlog: {} pieces to repair, {} to compact, {} to seal\n\
+         Index:   {} of memory, {} of data sealed, {}",
         format_known_size(space.retained_bytes),
         format_known_size(space.awaiting_reclamation_bytes),
         format_size(space.used_bytes),
@@ -139,7 +140,21 @@ fn format_totals(status: &ClusterStatus) -> String {
         status.storage_groups.iter().filter(|group| group.scheme.is_coded()).count(),
         status.repair_backlog_count,
         format_size(status.compaction_backlog_bytes),
+        format_size(status.seal_backlog_bytes),
+        format_size(status.sum_logs(|log| log.index_bytes)),
+        format_size(status.sealed_bytes),
+        format_index_growth(status.index_full_seconds),
     )
+}
+
+fn format_index_growth(full_seconds: Option<u64>) -> String {
+    let time = match full_seconds {
+        None => return "not growing".to_owned(),
+        Some(seconds @ ..7200) => format!("{} minutes", seconds / 60),
+        Some(seconds @ ..172_800) => format!("{} hours", seconds / 3600),
+        Some(seconds) => format!("{} days", seconds / 86_400),
+    };
+    format!("full in {time} at the recent growth")
 }
 
 fn format_file_name(file: &FileUsage) -> String {

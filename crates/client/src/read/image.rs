@@ -7,6 +7,7 @@ use std::iter;
 use std::sync::Arc;
 
 use futures::TryStreamExt;
+use piecelog_proto::compaction::ImageCopy;
 use piecelog_proto::log::CommitImage;
 use piecelog_proto::record::{Record, Run};
 use piecelog_proto::storage::UploadCause;
@@ -36,6 +37,16 @@ impl Snapshot {
     /// image with the same holes. With a `base`, it also commits an image of that older version.
     /// Returns the number of bytes uploaded.
     pub async fn commit_image(&self, ranges: &[ByteRange], base: Option<&Self>) -> Result<u64> {
+        self.commit_shared_image(ranges, base, Vec::new()).await
+    }
+
+    /// Like [`Self::commit_image`], and also offers the image of this version to its `copies`.
+    pub async fn commit_shared_image(
+        &self,
+        ranges: &[ByteRange],
+        base: Option<&Self>,
+        copies: Vec<ImageCopy>,
+    ) -> Result<u64> {
         let mut builder = self.create_builder();
         let mut windows = self.prefetch_windows(Vec::from(ranges).into_iter(), |window| {
             WriteRange::from_pairs(window.list_slices())
@@ -47,7 +58,7 @@ impl Snapshot {
         }
         let (record, pieces) =
             builder.finish_record(self.file().session.compute_deadline()).await?;
-        self.send_image(ranges, record.clone(), &pieces).await?;
+        self.send_image(ranges, record.clone(), copies, &pieces).await?;
         match base {
             Some(base) => base.commit_base_image(ranges, self, record, &pieces).await,
             None => Ok(count_piece_bytes(&record)),
@@ -80,7 +91,7 @@ impl Snapshot {
         record.runs.extend(changes.runs.into_iter().map(shift_run));
         record.pieces.extend(changes.pieces);
         let byte_count = count_piece_bytes(&record);
-        self.send_image(ranges, record, &pieces).await?;
+        self.send_image(ranges, record, Vec::new(), &pieces).await?;
         Ok(byte_count)
     }
 
@@ -94,10 +105,11 @@ impl Snapshot {
         &self,
         cleared: &[ByteRange],
         record: Record,
+        copies: Vec<ImageCopy>,
         pieces: &RecordPieces,
     ) -> Result<()> {
         let (file, version, cleared) = (self.file().key, self.version(), cleared.to_vec());
-        let build_request = |header| CommitImage { header, file, version, cleared, record };
+        let build_request = |header| CommitImage { header, file, version, cleared, record, copies };
         pieces.lease.send_request(self.file().session.compute_deadline(), build_request).await?;
         Ok(())
     }

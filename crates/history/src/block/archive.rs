@@ -14,7 +14,7 @@ use super::Entry;
 use super::entry_list::{EntryList, ListItem};
 
 const MIN_BATCH_LENGTH: usize = 32;
-const NEVER: Version = Version(u64::MAX);
+pub(super) const NEVER: Version = Version(u64::MAX);
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(super) struct HiddenEntry {

@@ -17,7 +17,7 @@ pub(super) const FIRST_IMAGE_RANK: u32 = 1 << 31;
 pub(crate) const MAX_EXACT_ROWS: u64 = 1 << 18;
 
 /// Entries apply in the order of `(version, rank)`. Offsets are relative to the block.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct Entry {
     pub version: Version,
     pub(super) rank: u32,
@@ -79,6 +79,11 @@ impl Entry {
 
     pub(super) fn with_order(self, version: Version, rank: u32) -> Self {
         Self { version, rank, ..self }
+    }
+
+    /// Keeps only which bytes go where.
+    pub fn to_content(self) -> Self {
+        Self { visible_bytes: 0, ..self.with_order(Version(0), 0) }
     }
 
     pub fn is_image(&self) -> bool {

@@ -7,6 +7,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
+use piecelog_proto::codec::compact;
 use piecelog_proto::{ByteRange, StridedRange, Version};
 use rangemap::{RangeMap, RangeSet};
 use serde::{Deserialize, Serialize};
@@ -158,6 +159,20 @@ impl WritesByHold {
 }
 
 impl PrunedWrites {
+    /// Includes the fields that its `Serialize` skips.
+    pub(super) fn encode(&self) -> Vec<u8> {
+        let by_hold = self.by_hold.as_ref().filter(|writes| writes.count_records() > 0);
+        compact::encode(&(self, by_hold.map(|writes| (writes, &writes.strided_writes))))
+    }
+
+    pub(super) fn decode(bytes: &[u8]) -> Option<Self> {
+        let (mut decoded, by_hold): (Self, Option<(WritesByHold, _)>) =
+            compact::decode(bytes).ok()?;
+        decoded.by_hold = by_hold
+            .map(|(writes, strided_writes)| Arc::new(WritesByHold { strided_writes, ..writes }));
+        decoded.by_hold.as_ref().is_none_or(|writes| writes.has_valid_count()).then_some(decoded)
+    }
+
     pub fn len(&self) -> usize {
         self.holds.len() + self.by_hold.as_ref().map_or(0, |writes| writes.count_records())
     }

@@ -8,10 +8,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use piecelog_proto::{FileId, Version};
 
 use super::{BlockKey, IndexSnapshot};
+use crate::block::{BLOCKS_PER_EXTENT, iter_offsets};
 use crate::pieces::SequenceKey;
 
 /// A round of the sweep ends at this many entries, blocks and files.
 const SWEPT_ITEMS_PER_ROUND: usize = 1 << 15;
+/// Skipping this many extents takes as long as visiting an entry.
+const EXTENTS_PER_ITEM: usize = 16;
 
 /// For each block, the lowest version whose overwrites may not have been reported.
 pub(super) type Visits = BTreeMap<BlockKey, Version>;
@@ -95,18 +98,40 @@ fn sweep_blocks(
     start: BlockKey,
     visits: &mut Visits,
 ) -> Option<BlockKey> {
-    let mut item_count = 0;
+    let (mut item_count, mut extent_count) = (0, 0);
     for (&id, file) in snapshot.files.range(start.0..) {
         if item_count >= SWEPT_ITEMS_PER_ROUND {
             return Some((id, 0));
         }
         item_count += 1;
-        for (index, block) in file.index.blocks.iter_from(if id == start.0 { start.1 } else { 0 }) {
-            if item_count >= SWEPT_ITEMS_PER_ROUND {
-                return Some((id, index));
+        let (blocks, extents) = (&file.index.blocks, &file.index.extents);
+        let min_index = if id == start.0 { start.1 } else { 0 };
+        let mut blocks = blocks.iter_from(min_index).peekable();
+        let mut extents = extents.iter_from(min_index / BLOCKS_PER_EXTENT).peekable();
+        loop {
+            let block_index = blocks.peek().map_or(u64::MAX, |&(index, _)| index);
+            let extent = extents.next_if(|&(index, _)| index * BLOCKS_PER_EXTENT <= block_index);
+            if let Some((index, extent)) = extent {
+                let first_index = index * BLOCKS_PER_EXTENT;
+                if item_count >= SWEPT_ITEMS_PER_ROUND && first_index > min_index {
+                    return Some((id, first_index));
+                }
+                // The other sealed blocks have no dead chunks.
+                for offset in iter_offsets(extent.blocks & extent.partial_blocks) {
+                    item_count += 2;
+                    visits.insert((id, first_index + u64::from(offset)), Version(0));
+                }
+                extent_count += 1;
+                item_count += usize::from(extent_count % EXTENTS_PER_ITEM == 0);
+            } else if let Some((index, block)) = blocks.next() {
+                if item_count >= SWEPT_ITEMS_PER_ROUND {
+                    return Some((id, index));
+                }
+                item_count += 1 + block.count_entries();
+                visits.insert((id, index), Version(0));
+            } else {
+                break;
             }
-            item_count += 1 + block.count_entries();
-            visits.insert((id, index), Version(0));
         }
     }
     None

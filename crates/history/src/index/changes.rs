@@ -42,6 +42,8 @@ impl IndexView<'_> {
                 changed.extend((!row.is_empty()).then_some(row.start..row.end));
                 cost += 1;
             }
+            let extent = self.index.find_extent(index);
+            cost += extent.map_or(0, |(extent, _)| extent.estimate_decoding_units() / 8);
             let block = self.index.blocks.get(index).filter(|block| block.last_version > old);
             cost += 1 + block.map_or(0, |block| block.count_entries());
         }
@@ -62,9 +64,9 @@ impl Interval<'_> {
         let block_bytes = self.context.options.block_bytes;
         let block_start = get_block_range(block_index, block_bytes).start;
         let (pending, old) = index.list_pending_writes(block_index, self);
-        let block = index.blocks.get(block_index).filter(|block| block.last_version > old);
+        let block = index.get_block(block_index).filter(|block| block.last_version > old);
         let stored_rows = block
-            .into_iter()
+            .iter()
             .flat_map(|block| index.iter_written_rows(block_index, block, [old, self.new]))
             .map(|rows| StridedRange { offset: block_start + rows.offset, ..rows });
         stored_rows.chain(pending.iter().map(|entry| entry.get_rows(block_start))).collect()
@@ -80,7 +82,7 @@ impl BlockIndex {
         source: Version,
         block_bytes: u32,
     ) -> Option<Vec<StridedRange>> {
-        let block = self.blocks.get(block_index)?;
+        let block = &*self.get_block(block_index)?;
         let mut writes = Vec::from_iter(self.iter_written_rows(
             block_index,
             block,
@@ -118,6 +120,9 @@ impl BlockIndex {
 
     /// Returns false only if pruning has kept nothing in a block for any hold in `versions`.
     fn may_be_held(&self, block_index: u64, versions: Range<Version>) -> bool {
+        if let Some((extent, _)) = self.find_extent(block_index) {
+            return extent.holds.iter().any(|hold| versions.contains(hold));
+        }
         let find_hold = |min_version| Some(self.held_blocks.get_next(&(min_version, 0))?.0);
         let holds = std::iter::successors(find_hold(versions.start), |hold| find_hold(hold.next()));
         holds.take_while(|hold| versions.contains(hold)).enumerate().any(|(count, hold)| {

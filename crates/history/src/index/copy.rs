@@ -265,10 +265,6 @@ impl BlockIndex {
         (writes.map(|(_, entry)| entry).collect(), old)
     }
 
-    pub fn get_last_version(&self, block_index: u64) -> Version {
-        self.blocks.get(block_index).map_or(Version(0), |block| block.last_version)
-    }
-
     /// Returns the number of entries copied.
     fn apply_copy(
         &mut self,
@@ -291,6 +287,11 @@ impl BlockIndex {
                 copies = view.list_visible(block_index, version, |_| true);
                 if context.has_feature_level(3) || is_in_excessive_chain {
                     remove_hidden_entries(&mut copies, context.options.block_bytes);
+                }
+                for file in context.clone_sources.clone() {
+                    if let Some((extent, offset)) = file.index.find_extent(block_index) {
+                        extent.count_references(1 << offset, context);
+                    }
                 }
             }
             let writes = match source {

@@ -162,7 +162,7 @@ impl BlockIndex {
         let block_bytes = u64::from(context.options.block_bytes);
         while self.data_end > 0 && !context.budget.is_exhausted() {
             let block_index =
-                self.blocks.find_key_before(self.data_end.div_ceil(block_bytes)).unwrap_or(0);
+                self.find_block_before(self.data_end.div_ceil(block_bytes)).unwrap_or(0);
             self.clear_block(block_index, 0, version, context);
             self.remove_block_if_empty(block_index, context);
             self.data_end = block_index * block_bytes;
@@ -179,7 +179,7 @@ impl BlockIndex {
         version: Version,
         context: &mut Context,
     ) {
-        if self.blocks.get(block_index).is_some_and(|block| block.usage.run_count > 0) {
+        if self.get_block(block_index).is_some_and(|block| block.usage.run_count > 0) {
             let block_range = get_block_range(block_index, context.options.block_bytes);
             let zeros = create_zeros(ByteRange::new(start, u64::MAX), block_range);
             self.update_block(block_index, context, |block, context| {
@@ -218,7 +218,7 @@ impl BlockIndex {
         let mut add_entry = |block_index, entry| {
             let image = images.entry(block_index).or_insert_with(|| {
                 Some((
-                    self.blocks.get(block_index)?.find_image_version(version, max_rewind)?,
+                    self.get_block(block_index)?.find_image_version(version, max_rewind)?,
                     vec![],
                 ))
             });

@@ -4,17 +4,22 @@
 use piecelog_proto::Version;
 
 use super::{BlockIndex, CopySource};
-use crate::block::{Block, Entry};
+use crate::block::{BLOCKS_PER_EXTENT, Block, Entry};
 use crate::context::{Context, EMPTY_BLOCK_BYTES, ENTRY_BYTES};
 
 /// An estimate extrapolates from at most this many pages of 64 blocks.
 const MAX_SAMPLED_PAGE_COUNT: usize = 64;
+/// Likewise, from pages of 64 extents.
+const MAX_SAMPLED_EXTENT_PAGE_COUNT: usize = 16;
+/// The memory of the usual sealed block, once it is unsealed or copied.
+const UNSEALED_BLOCK_BYTES: u64 = EMPTY_BLOCK_BYTES + ENTRY_BYTES;
 
 impl BlockIndex {
     /// Returns an upper bound for a clone of any retained version.
     pub fn estimate_clone_bytes(&self) -> u64 {
         self.blocks.len() as u64 * EMPTY_BLOCK_BYTES
             + self.entry_count * ENTRY_BYTES
+            + self.sealed_block_count * UNSEALED_BLOCK_BYTES
             + self.count_unapplied_bytes()
     }
 
@@ -31,7 +36,10 @@ impl BlockIndex {
                 0
             }
         });
-        entry_count * ENTRY_BYTES + self.count_unapplied_bytes()
+        let min_version = if is_replaced { Version(0) } else { source };
+        entry_count * ENTRY_BYTES
+            + self.estimate_unsealing_bytes(0, min_version)
+            + self.count_unapplied_bytes()
     }
 
     /// Zeros add one entry to each block from `first_index`, unless earlier zeros will.
@@ -40,6 +48,21 @@ impl BlockIndex {
             return 0;
         }
         ENTRY_BYTES * self.extrapolate_sum(|index, _| usize::from(index >= first_index))
+            + self.estimate_unsealing_bytes(first_index, Version(0))
+    }
+
+    /// Returns the memory for changing the sealed blocks from `first_index` that were written after
+    /// `version`. It extrapolates from the first block of some extents.
+    fn estimate_unsealing_bytes(&self, first_index: u64, version: Version) -> u64 {
+        let (mut changed_count, mut sample_count) = (0, 0);
+        for (index, extent) in self.extents.iter_sample(MAX_SAMPLED_EXTENT_PAGE_COUNT) {
+            let is_changed = (index + 1) * BLOCKS_PER_EXTENT > first_index
+                && extent.get_last_version(extent.blocks.trailing_zeros()) > version;
+            changed_count += u64::from(is_changed);
+            sample_count += 1;
+        }
+        let block_count = (self.sealed_block_count * changed_count).checked_div(sample_count);
+        block_count.unwrap_or(0) * (UNSEALED_BLOCK_BYTES + 2 * ENTRY_BYTES)
     }
 
     /// Returns the memory of `(block index, entry)` pairs, and of the blocks that they create.

@@ -3,6 +3,7 @@
 use piecelog_proto::Version;
 use triomphe::Arc;
 
+use super::hidden_copies::remove_hidden_entries;
 use super::{BlockIndex, CopySource};
 use crate::block::Entry;
 use crate::file::File;
@@ -21,7 +22,7 @@ impl<'a> IndexView<'a> {
 
     /// Returns the first block from `min_index` that may have entries.
     pub fn find_next_block(self, min_index: u64) -> Option<u64> {
-        let stored = self.iter_indexes().filter_map(|index| index.blocks.find_key_from(min_index));
+        let stored = self.iter_indexes().filter_map(|index| index.find_block_from(min_index));
         let copies = self.iter_indexes().flat_map(|index| &index.pending_copies);
         stored.chain(copies.filter_map(|copy| copy.find_record_block(min_index))).min()
     }
@@ -33,12 +34,22 @@ impl<'a> IndexView<'a> {
 
     /// Iterates over all entries of a block, including those that pending copies will add.
     pub fn iter_entries(self, block_index: u64) -> impl Iterator<Item = Entry> {
-        let stored = self.index.blocks.get(block_index).map(|block| block.iter_newer(Version(0)));
+        let block = self.index.get_block(block_index);
+        let stored = block.map(|block| Vec::from_iter(block.iter_newer(Version(0))));
         let cloned =
             self.sources.first().map(|_| self.list_visible(block_index, Version(1), |_| true));
         let copies = self.index.pending_copies.iter();
         let recorded = copies.flat_map(move |copy| copy.iter_record_entries(block_index));
         stored.into_iter().flatten().chain(cloned.into_iter().flatten()).chain(recorded)
+    }
+
+    /// Returns the entries that a copy of the block at `version` would have, without their order.
+    /// Equal results prove equal content.
+    pub fn list_content(self, block_index: u64, version: Version, block_bytes: u32) -> Vec<Entry> {
+        let mut entries = self.list_visible(block_index, version, |_| true);
+        remove_hidden_entries(&mut entries, block_bytes);
+        let entries = entries.into_iter().skip_while(|entry| entry.get_piece().is_none());
+        entries.map(Entry::to_content).collect()
     }
 
     /// Returns, in order, the entries that give the content of a block at the retained `version`
@@ -51,11 +62,11 @@ impl<'a> IndexView<'a> {
     ) -> Vec<Entry> {
         let (mut entries, mut records) = (Vec::new(), Vec::new());
         'files: for index in self.iter_indexes() {
-            let block = index.blocks.get(block_index);
+            let block = index.get_block(block_index);
             for copy in index.pending_copies.iter().rev() {
                 if copy.version > version
                     || !copy.blocks.contains(&block_index)
-                    || block.is_some_and(|block| block.last_version >= copy.version)
+                    || block.as_ref().is_some_and(|block| block.last_version >= copy.version)
                 {
                     continue;
                 }

@@ -13,6 +13,8 @@ pub(crate) enum Liveness {
     Exclusive,
     /// The piece has a reference count in the piece table.
     Counted,
+    /// One span of several sealed blocks refers to the whole piece.
+    Sealed,
 }
 
 /// Stores two bits per sequence.
@@ -46,7 +48,7 @@ impl PieceSet {
                     (0..PIECES_PER_WORD).map(move |offset| (offset, word >> (offset * 2) & 0b11));
                 fields.filter(|&(_, bits)| bits != 0).map(move |(offset, bits)| {
                     let sequence = Sequence(index.checked_mul(PIECES_PER_WORD)? + offset);
-                    (is_valid && bits != 0b11).then(|| (sequence, decode_liveness(bits)))
+                    is_valid.then(|| (sequence, decode_liveness(bits)))
                 })
             },
         )
@@ -81,5 +83,6 @@ fn locate_bits(sequence: Sequence) -> (u64, u64) {
 }
 
 fn decode_liveness(bits: u64) -> Liveness {
-    [Liveness::Unreferenced, Liveness::Exclusive, Liveness::Counted][bits as usize & 0b11]
+    [Liveness::Unreferenced, Liveness::Exclusive, Liveness::Counted, Liveness::Sealed]
+        [bits as usize & 0b11]
 }

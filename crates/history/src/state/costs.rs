@@ -12,7 +12,9 @@ use piecelog_proto::{FileId, Version};
 
 use super::LogState;
 use crate::file::{File, TAG_REMOVAL_UNITS};
-use crate::index::{ENTRY_UNITS, VISIT_UNITS, estimate_deferred_work, estimate_entry_count};
+use crate::index::{
+    ENTRY_UNITS, IndexView, VISIT_UNITS, estimate_deferred_work, estimate_entry_count,
+};
 use crate::{Command, CommitStep};
 
 /// A record with at most this many rows and entries is cheap in any state.
@@ -92,7 +94,8 @@ impl LogState {
                     }
                 }
                 Command::CommitImage(image) => {
-                    options.maintenance_budget + self.estimate_record_units(file, &image.record)
+                    (options.maintenance_budget + self.estimate_record_units(file, &image.record))
+                        * (1 + image.copies.len())
                 }
                 Command::SetLock(_) | Command::ReclaimLocks(_) | Command::ProbeSharedFlock(_) => {
                     file.locks.count_locks() / LOCKS_PER_UNIT
@@ -157,11 +160,12 @@ impl LogState {
         let Ok(selected) = file.select_version(selector) else { return false };
         let block_bytes = u64::from(self.context.options.block_bytes);
         let mut blocks = ranges.iter().flat_map(|range| {
-            let blocks = file.index.blocks.iter_from(range.start / block_bytes);
-            blocks.take_while(|(index, _)| index * block_bytes < range.end)
+            let view = IndexView { index: &file.index, sources: &[] };
+            let blocks = view.iter_blocks(range.start / block_bytes);
+            blocks.take_while(|index| index * block_bytes < range.end)
         });
-        blocks.any(|(_, block)| {
-            unit_count += VISIT_UNITS + block.count_examined_entries(selected.version);
+        blocks.any(|index| {
+            unit_count += file.index.estimate_visit_units(index, selected.version);
             unit_count > max_units
         })
     }

@@ -47,6 +47,9 @@ fn add_file(digest: &mut SetDigest, id: FileId, file: &File) {
     for (version, name) in file.tags.iter_tags() {
         digest.add_record("tag", (id, version, name));
     }
+    for (index, extent) in file.index.extents.iter_from(0) {
+        digest.add_record("extent", (id, index, extent.blocks, extent.get_encoding()));
+    }
     for (block_index, block) in file.index.blocks.iter_from(0) {
         for entry in block.iter_newer(Default::default()) {
             let rows = entry.get_rows(0);

@@ -32,12 +32,12 @@ impl LogState {
             }
             overwrites.entries.len()
         };
-        let blocks = &file.index.blocks;
-        let mut next_block_index = blocks.find_key_from(request.block_index);
+        let index = &file.index;
+        let mut next_block_index = index.find_block_from(request.block_index);
         while let Some(block_index) =
             next_block_index.filter(|_| entry_count < options.max_plan_runs)
         {
-            let block = blocks.get(block_index).expect("the key was found");
+            let block = &*index.get_block(block_index).expect("the key was found");
             overwrites.analyze_block(block, &file.versions, &mut owner_map);
             entry_count += add_entries(&overwrites);
             // A clone or restore copies entries that overwrite each other into one version.
@@ -48,7 +48,7 @@ impl LogState {
                 overwrites.analyze_entries(&file.versions, &mut owner_map);
                 entry_count += add_entries(&overwrites);
             }
-            next_block_index = blocks.find_key_from(block_index + 1);
+            next_block_index = index.find_block_from(block_index + 1);
         }
         let pieces = pieces.into_iter().map(|(id, chunks)| (id, chunks.into())).collect();
         Ok(LiveChunks { pieces, next_block_index })

@@ -28,7 +28,8 @@ impl LogState {
     pub fn create_index_snapshot(&self) -> IndexSnapshot {
         let Context { leases, pieces, packs, .. } = &self.context;
         let (leases, pieces, packs) = (leases.clone(), pieces.clone(), packs.clone());
-        IndexSnapshot { files: self.files.clone(), leases, pieces, packs }
+        let max_rewind_entries = self.context.options.max_rewind_entries;
+        IndexSnapshot { files: self.files.clone(), leases, pieces, packs, max_rewind_entries }
     }
 
     pub fn get_piece_states(&self, request: &GetPieceStates) -> Result<Vec<PieceState>> {

@@ -199,8 +199,8 @@ impl LogState {
     }
 
     pub(super) fn apply_image(&mut self, request: CommitImage) -> Response {
-        self.update_file_once(&request.header.clone(), request.file, |file, context| {
-            file.apply_image(request, context).map(|()| Output::Done)
+        self.execute_once(&request.header.clone(), |state| {
+            state.insert_image(request).map(|()| StoredResult::Succeeded(Output::Done))
         })
     }
 

@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use triomphe::Arc;
 
 use super::{BusyFiles, LogState, Timer};
-use crate::block::{Block, StridedWrite, WritesByHold};
+use crate::block::{Block, Extent, StridedWrite, WritesByHold};
 use crate::context::{Clock, Totals};
 use crate::deaths::DeathQueue;
 use crate::file::File;
@@ -68,6 +68,7 @@ enum Item {
         #[serde(with = "compact")] Arc<WritesByHold>,
         #[serde(with = "compact")] Vec<StridedWrite>,
     ),
+    Extent(FileId, u64, #[serde(with = "compact")] Arc<Extent>),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -218,6 +219,10 @@ impl LogState {
                 Arc::make_mut(&mut block).pruned_writes.by_hold = Some(writes);
                 self.restore_item(Item::Block(id, index, block))?
             }
+            Item::Extent(id, index, extent) => {
+                context.sealed_totals.add_extent(&extent);
+                self.get_restored_file(id)?.index.restore_extent(index, extent)?
+            }
             Item::Block(id, index, block) => {
                 context.image_run_count += u64::from(block.usage.image_run_count);
                 context.packing_saved_bytes += block.count_packing_saved_bytes();
@@ -261,6 +266,7 @@ fn split_file(id: FileId, file: Arc<File>, is_packed: bool) -> impl Iterator<Ite
             None => Item::Block(id, index, block),
         }
     });
+    let extents = file.index.extents.iter_cloned();
     once(Item::File(id, Arc::new(file)))
         .chain((!numbering.is_dense()).then_some(Item::SkippedVersions(id, numbering)))
         .chain(reductions.map(move |(version, size)| Item::SizeReduction(id, version, size)))
@@ -269,6 +275,7 @@ fn split_file(id: FileId, file: Arc<File>, is_packed: bool) -> impl Iterator<Ite
         .chain(staged_copies.flat_map(move |(request, copy)| {
             split_copy(id, copy).chain([Item::Staging(id, request)])
         }))
+        .chain(extents.map(move |(index, extent)| Item::Extent(id, index, extent)))
         .chain(blocks)
 }
 

@@ -1,5 +1,6 @@
 //! The space report, which scans a copy-on-write clone of the index.
 
+use std::borrow::Cow;
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
@@ -10,7 +11,7 @@ use piecelog_proto::log::space::{
 use piecelog_proto::{FileId, LeaseId, Version};
 
 use super::LogState;
-use crate::block::{Block, Overwrites};
+use crate::block::{Block, Extent, Overwrites};
 use crate::file::File;
 use crate::leases::LeaseTable;
 use crate::owner_map::OwnerMap;
@@ -104,7 +105,14 @@ fn measure_file(
     counter: &mut FreedByteCounter,
 ) -> FileSpace {
     let (mut usage, mut held_sizes) = (SpaceUsage::default(), BTreeMap::<Version, u64>::new());
-    for (_, block) in file.index.blocks.iter_from(0) {
+    // Without holds and overwrites, the latest version shows all data of an extent.
+    let is_plain = |extent: &&Extent| extent.holds.is_empty() && !extent.has_overwrites;
+    let extents = || file.index.extents.iter_from(0).map(|(_, extent)| extent.as_ref());
+    usage.visible_bytes = extents().filter(is_plain).map(|extent| extent.data_bytes).sum();
+    let sealed = extents().filter(|extent| !is_plain(extent)).flat_map(Extent::decode_blocks);
+    let unsealed = file.index.blocks.iter_from(0).map(|(_, block)| Cow::Borrowed(block.as_ref()));
+    for block in unsealed.chain(sealed.map(|(_, block)| Cow::Owned(block))) {
+        let block = block.as_ref();
         let visible_bytes = block.usage.visible_bytes.min(block_bytes);
         let has_overwrites =
             block.usage.stored_bytes > visible_bytes || block.iter_hidden_data().next().is_some();

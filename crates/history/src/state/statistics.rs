@@ -69,6 +69,7 @@ impl LogState {
             live_piece_bytes: self.context.totals.piece_bytes,
             index_bytes: self.context.estimate_index_bytes(),
             charged_index_bytes: self.context.count_charged_index_bytes(),
+            sealed_bytes: self.context.sealed_totals.data_bytes,
             inline_bytes: self.context.packs.inline_bytes,
             commit_count: self.get_commit_count(),
             ingested_bytes: self.get_ingested_bytes(),
@@ -113,7 +114,7 @@ impl LogState {
             oldest_contiguous_version: status.oldest_contiguous_version,
             history_floor: file.versions.find_floor_by_size(),
             size: status.size,
-            block_count: file.index.blocks.len() as u64,
+            block_count: file.index.count_blocks(),
             ingested_bytes: file.versions.ingested_bytes,
             idle_ms: self.context.clock.now_ms - file.versions.last_commit_ms,
         }

@@ -8,7 +8,7 @@ use piecelog_proto::limits::MAX_FILE_BYTES;
 use piecelog_proto::{FileId, LeaseId, Sequence, Version};
 
 use super::{LogState, Timer};
-use crate::block::{Block, Entry};
+use crate::block::{BLOCKS_PER_EXTENT, Block, Entry};
 use crate::file::File;
 use crate::index::CopySource;
 use crate::leases::Liveness;
@@ -18,6 +18,9 @@ use piecelog_proto::FORMAT_VERSION;
 
 const MAX_THREAD_COUNT: usize = 8;
 const MIN_BLOCKS_PER_THREAD: usize = 4096;
+
+/// A sealed piece counts as this many references, so that no entry can stand in for its span.
+const SEALED_REFERENCE_COUNT: u64 = 1 << 40;
 
 macro_rules! ensure {
     ($condition:expr, $($message:tt)+) => {
@@ -180,6 +183,20 @@ impl LogState {
             (file.versions.get_latest(), MAX_FILE_BYTES / u64::from(block_bytes));
         let indexes = file.versions.infos.get_indexes();
         counts.version_count += indexes.end - indexes.start;
+        for (index, extent) in file.index.extents.iter_from(0) {
+            let add_reference = |reference: Result<&Entry, _>| match reference {
+                Ok(entry) => counts.add_entry(entry, &self.context.packs),
+                Err(piece) => counts.add_references(piece, SEALED_REFERENCE_COUNT),
+            };
+            let is_valid = index <= max_index / BLOCKS_PER_EXTENT
+                && extent.is_valid(block_bytes, latest, &self.context.leases, add_reference);
+            ensure!(is_valid, "extent {index} is malformed");
+        }
+        let mut indexes = file.index.blocks.iter_from(0).map(|(index, _)| index);
+        ensure!(
+            indexes.all(|index| file.index.find_extent(index).is_none()),
+            "a block is repeated"
+        );
         let pending = file.index.pending_copies.iter().map(|copy| (copy, false));
         let staged = file.index.staged_copies.iter().map(|(_, copy)| (copy, true));
         for (copy, is_staged) in pending.chain(staged) {
@@ -224,7 +241,8 @@ impl LogState {
             for piece in lease.pieces.iter_live() {
                 let describe_failure = || format!("the live pieces of lease {id} are malformed");
                 let (sequence, liveness) = piece.ok_or_else(describe_failure)?;
-                let mut entry_count = 1;
+                let mut entry_count =
+                    if liveness == Liveness::Sealed { SEALED_REFERENCE_COUNT } else { 1 };
                 if liveness == Liveness::Counted {
                     let counted = counted_pieces.next().filter(|(key, _)| **key == (id, sequence));
                     entry_count = counted.ok_or_else(describe_failure)?.1.entry_count;

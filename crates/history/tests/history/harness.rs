@@ -6,6 +6,7 @@ use piecelog_history::{
     Command, HistoryOptions, ImageInputs, ImageKey, ImageVersion, LogState, Output,
 };
 use piecelog_proto::cluster::RetentionPolicy;
+use piecelog_proto::compaction::ImageCopy;
 use piecelog_proto::log::{
     AcquirePin, Change, Commit, CommitImage, CommitResult, RequestHeader, VersionSelector,
 };
@@ -34,6 +35,8 @@ pub struct Harness {
     pub fence_count: u64,
     /// While it is `Some`, every command and its response is appended.
     pub trace: Option<Vec<(Command, Response)>>,
+    /// The `copies` of the next image.
+    pub image_copies: Vec<ImageCopy>,
     next_sequence: Sequence,
 }
 
@@ -57,8 +60,14 @@ impl Harness {
 
     pub fn at_first_feature_level(options: HistoryOptions) -> Self {
         let (state, next_sequence) = (LogState::new(GROUP, options), Sequence(0));
-        let mut harness =
-            Self { state, lease: LeaseId(0), fence_count: 0, trace: None, next_sequence };
+        let mut harness = Self {
+            state,
+            lease: LeaseId(0),
+            fence_count: 0,
+            trace: None,
+            image_copies: vec![],
+            next_sequence,
+        };
         harness.open_lease();
         harness.apply(Command::CreateFile { file: FILE.id, retention: RETENTION }).unwrap();
         harness
@@ -170,7 +179,8 @@ impl Harness {
         record: &Record,
     ) -> Response {
         let (header, image) = (self.create_header(), record.clone());
-        let image = CommitImage { header, file, version, cleared, record: image };
+        let copies = std::mem::take(&mut self.image_copies);
+        let image = CommitImage { header, file, version, cleared, record: image, copies };
         let sequence = image.header.sequence;
         let response = self.apply(Command::CommitImage(image));
         self.settle_request(sequence, record);

@@ -22,4 +22,5 @@ mod recovery;
 mod restore_chains;
 mod retention;
 mod scale;
+mod sealing;
 mod snapshots;

@@ -5,11 +5,12 @@
 mod checks;
 mod dead_chunks;
 mod operations;
+mod sealing;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use piecelog_history::CommitInline;
-use piecelog_history::{Command, DeadChunkFinder, HistoryOptions};
+use piecelog_history::{Command, DeadChunkFinder, HistoryOptions, SealPlanner};
 use piecelog_proto::limits::MAX_FILE_BYTES;
 use piecelog_proto::log::{Commit, CommitImage};
 use piecelog_proto::record::UploadedPiece;
@@ -59,6 +60,9 @@ struct Scenario {
     staged_piece: Option<UploadedPiece>,
     chunk_bytes: u32,
     finder: DeadChunkFinder,
+    planner: SealPlanner,
+    /// The sum of the sealed data after each random sealing.
+    sealed_bytes: u64,
     released_chunks: BTreeSet<ChunkKey>,
     /// The pieces that were live at the last check.
     live_pieces: BTreeSet<PieceKey>,
@@ -86,6 +90,8 @@ impl Scenario {
         let mut scenario = Self {
             chunk_bytes,
             finder: DeadChunkFinder::new(options.block_bytes, chunk_bytes),
+            planner: SealPlanner::new(options.block_bytes),
+            sealed_bytes: 0,
             released_chunks: BTreeSet::new(),
             staged_piece: None,
             max_offset: rng.random_range(8..400),
@@ -113,7 +119,7 @@ impl Scenario {
     fn run_step(&mut self) {
         let files = self.files.iter().filter(|(_, model)| !model.is_deleted);
         let file = *files.choose(&mut self.rng).unwrap().0;
-        match self.rng.random_range(0..238) {
+        match self.rng.random_range(0..254) {
             0..110 => self.commit_random_change(file),
             110..116 => self.write_conditionally(file),
             116..130 if self.profile != Profile::Exact => self.commit_random_image(file),
@@ -133,6 +139,11 @@ impl Scenario {
             234..236 => self.settle_staged_piece(),
             236 if self.rng.random_ratio(1, 3) => self.check_released_chunks(),
             237 if self.rng.random_ratio(1, 3) => self.restart_finder(),
+            238..246 => self.seal_random_blocks(file),
+            246..250 => self.run_planner(),
+            250..254 if self.profile != Profile::Exact => {
+                self.commit_image_with_random_copies(file)
+            }
             _ => self.check_random_read(),
         }
     }
@@ -160,6 +171,7 @@ impl Scenario {
 
 fn run_scenarios(profile: Profile) {
     let seed_count = std::env::var("PIECELOG_HISTORY_SEED_COUNT");
+    let mut sealed_bytes = 0;
     for seed in 0..seed_count.map_or(100, |count| count.parse().unwrap()) {
         println!("seed {seed}");
         let mut scenario = Scenario::new(seed, profile);
@@ -167,7 +179,9 @@ fn run_scenarios(profile: Profile) {
         scenario.check_all_versions();
         scenario.check_released_chunks();
         scenario.check_final_reclamation();
+        sealed_bytes += scenario.sealed_bytes;
     }
+    assert!(sealed_bytes > 0, "no scenario has sealed a block");
 }
 
 #[test]
@@ -195,9 +209,9 @@ fn mutate_command(command: &Command, rng: &mut SmallRng) -> Option<Command> {
                 mutate_value(&(header, file, fence_count, change), rng)?;
         }
         Command::CommitImage(image) => {
-            let CommitImage { header, file, version, cleared, record } = image.clone();
-            (image.header, image.file, image.version, image.cleared, image.record) =
-                mutate_value(&(header, file, version, cleared, record), rng)?;
+            let CommitImage { header, file, version, cleared, record, copies } = image.clone();
+            (image.header, image.file, image.version, image.cleared, image.record, image.copies) =
+                mutate_value(&(header, file, version, cleared, record, copies), rng)?;
         }
         other => *other = mutate_value(other, rng)?,
     }

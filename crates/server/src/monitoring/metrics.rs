@@ -82,7 +82,17 @@ const LOG_GAUGES: &[Metric<LogGroupStatus>] = &[
     ("log_compaction_backlog_blocks", "Blocks due for compaction", |status| {
         status.compaction_backlog.block_count
     }),
+    ("log_sealed_bytes", "Data in sealed blocks", |status| status.sealed_bytes),
+    ("log_seal_backlog_bytes", "Cold data that waits for its rewrite", |status| {
+        status.sealing.backlog_bytes
+    }),
 ];
+
+/// They exist only while the index grows.
+const LOG_GROWTH_GAUGES: &[Metric<LogGroupStatus>] =
+    &[("log_index_full_seconds", "Time until the index is full, at its recent growth", |status| {
+        status.sealing.time_until_full.map_or(0, |time| time.as_secs())
+    })];
 
 const LOG_DISK_GAUGES: &[Metric<DiskSpace>] = &[
     ("log_disk_size_bytes", "Size of the file system with the Raft logs", |space| {
@@ -166,6 +176,11 @@ impl Collector for Metrics {
             label_group(status.group)
         })?;
         encode_table(encoder, gauge, LOG_GAUGES, &report.log_groups, |status| {
+            label_group(status.group)
+        })?;
+        let groups = report.log_groups.iter().filter(|log| log.sealing.time_until_full.is_some());
+        let growing_groups = Vec::from_iter(groups.cloned());
+        encode_table(encoder, gauge, LOG_GROWTH_GAUGES, &growing_groups, |status| {
             label_group(status.group)
         })?;
         encode_table(encoder, counter, LOG_COUNTERS, &report.log_groups, |status| {

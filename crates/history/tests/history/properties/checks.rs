@@ -217,7 +217,7 @@ impl Scenario {
         self.check_pieces();
         let status = self.harness.state.get_status();
         assert_eq!((status.live_piece_bytes, status.index_bytes, status.pin_count), (0, 0, 0));
-        assert_eq!(status.charged_index_bytes, 0);
+        assert_eq!((status.charged_index_bytes, status.sealed_bytes), (0, 0));
     }
 
     /// Removes the tags of `file`, and returns the piece of an image of its latest version.
