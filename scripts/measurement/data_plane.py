@@ -1,7 +1,12 @@
 """The rows that measure the main job on one machine with 32 cores, its clients included."""
 
 import json
+import os
+import signal
 import subprocess
+import threading
+import time
+from collections.abc import Callable
 from dataclasses import replace
 from pathlib import Path
 from statistics import mean
@@ -22,6 +27,12 @@ OVERLOAD_INTERVAL_SECONDS = 6
 NORMAL_FACTOR, OVERLOAD_FACTOR = 0.3, 2
 # A second counts as normal if its rate and its p99 are within these multiples of the earlier ones.
 MAX_RATE_RATIO, MAX_LATENCY_RATIO = 1.2, 3
+FAILURE_LOAD_FACTOR = 0.7
+# The phases of `measure_failures` begin this long after the benchmark's process.
+FAILURE_START_SECONDS = 8
+FAILURE_PHASE_SECONDS = 4
+# A slow node runs for a tenth of each such period.
+SLOW_PERIOD_SECONDS = 0.2
 
 
 def describe_interval(report: Report, samples: list[Sample]) -> Figures:
@@ -51,14 +62,20 @@ def measure_rates(run: Run) -> Figures:
     return select_best_rate(results) | count_failures(report)
 
 
+def find_peak_rate(run: Run) -> tuple[float, float]:
+    """Returns the rate of a closed loop, and its number of errors."""
+    workload = f"{run.workload} --rate 0 --duration {OVERLOAD_INTERVAL_SECONDS}s"
+    peak_run = replace(run, workload=workload, output_path=None)
+    report, _ = peak_run.run_workload(run.take_sample, keep_files=False)
+    return report["writes_per_second"], count_failures(report)["errors"]
+
+
 def measure_overload(run: Run) -> Figures:
     """Finds the peak in a closed loop, and then offers twice as much for `--duration`."""
     duration_text = run.workload.replace("=", " ").rpartition("--duration ")[2].split()[0]
     overload_count = max(1, int(duration_text.removesuffix("s")) // OVERLOAD_INTERVAL_SECONDS)
     workload = f"{run.workload} --duration {OVERLOAD_INTERVAL_SECONDS}s"
-    peak_run = replace(run, workload=f"{workload} --rate 0", output_path=None)
-    peak_report, _ = peak_run.run_workload(run.take_sample, keep_files=False)
-    peak_rate = peak_report["writes_per_second"]
+    peak_rate, error_count = find_peak_rate(run)
     factors = [NORMAL_FACTOR, *[OVERLOAD_FACTOR] * overload_count, NORMAL_FACTOR, NORMAL_FACTOR]
     rates = ",".join(str(round(factor * peak_rate)) for factor in factors)
     load_run = replace(run, workload=f"{workload} --rate {rates} --warmup 3s")
@@ -68,7 +85,7 @@ def measure_overload(run: Run) -> Figures:
         "peak/s": peak_rate,
         "peak_%": 100 * figures.pop("writes/s") / peak_rate,
         **figures,
-        "errors": sum(count_failures(item)["errors"] for item in [peak_report, report]),
+        "errors": error_count + count_failures(report)["errors"],
     }
 
 
@@ -109,6 +126,57 @@ def describe_overload(report: Report, samples: list[Sample], overload_seconds: i
     }
 
 
+def measure_failures(run: Run) -> Figures:
+    """Returns the longest write and read, in ms, during each fault of one storage node."""
+    peak_rate, error_count = find_peak_rate(run)
+    process_id = run.cluster.list_nodes()[-1]["pid"]
+    phases: dict[str, Window] = {}
+
+    def pause_node(seconds: float) -> None:
+        os.kill(process_id, signal.SIGSTOP)
+        time.sleep(seconds)
+        os.kill(process_id, signal.SIGCONT)
+
+    def slow_node() -> None:
+        for _ in range(round(FAILURE_PHASE_SECONDS / SLOW_PERIOD_SECONDS)):
+            pause_node(0.9 * SLOW_PERIOD_SECONDS)
+            time.sleep(0.1 * SLOW_PERIOD_SECONDS)
+
+    def inject_faults() -> None:
+        time.sleep(FAILURE_START_SECONDS)
+        faults: dict[str, Callable[[], None]] = {
+            "none": lambda: None,
+            "slow": slow_node,
+            "paused": lambda: pause_node(FAILURE_PHASE_SECONDS),
+            "resumed": lambda: None,
+            "killed": lambda: os.kill(process_id, signal.SIGKILL),
+        }
+        for name, inject_fault in faults.items():
+            phases[name] = Window(time.time(), time.time() + FAILURE_PHASE_SECONDS)
+            inject_fault()
+            time.sleep(max(0, phases[name].end - time.time()))
+
+    rate = round(FAILURE_LOAD_FACTOR * peak_rate)
+    duration_seconds = FAILURE_START_SECONDS + 5 * FAILURE_PHASE_SECONDS
+    options = f"--rate {rate} --warmup 0s --duration {duration_seconds}s"
+    injector = threading.Thread(target=inject_faults, daemon=True)
+    injector.start()
+    report, _ = replace(run, workload=f"{run.workload} {options}").run_workload(dict)
+    injector.join()
+    figures: Figures = {"writes/s": rate}
+    for kind, prefix in [("write", ""), ("read", "read_")]:
+        for name, window in phases.items():
+            # Each second belongs to the phase in which it ended.
+            figures[f"{prefix}{name}"] = max(
+                second[f"{kind}_latency_ms"]["max"]
+                for second in report["time_series"]
+                if window.start
+                <= report["start_unix_ms"] / 1000 + second["second"] + 1
+                < window.end
+            )
+    return figures | {"errors": error_count + count_failures(report)["errors"]}
+
+
 def measure_disk_limit(run: Run) -> Figures:
     """Runs `run.workload` as options of fio, on the idle cluster's disk."""
     options = run.workload.replace("--warmup", "--ramp_time").replace("--duration", "--runtime")
@@ -135,6 +203,7 @@ ROWS = {
     ),
     "D2": Row(measure_rates, MEMORY_CLUSTER, f"{MEMORY_LOAD} --rate 0", MEMORY_DIRECTORY),
     "D3": Row(measure_rates, MEMORY_CLUSTER, f"{MEMORY_LOAD} --rate 15000", MEMORY_DIRECTORY),
+    "D2-failures": Row(measure_failures, MEMORY_CLUSTER, MEMORY_LOAD, MEMORY_DIRECTORY),
     "D4": Row(measure_rates, DISK_CLUSTER, f"{DISK_LOAD} --rate 4000,6000,8000,10000,12000"),
     "D4-limit": Row(measure_disk_limit, workload=FIO_OPTIONS),
     "D5": Row(measure_rates, DISK_CLUSTER, f"{DISK_LOAD} --rate 4000 --duration 10s"),
