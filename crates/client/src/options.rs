@@ -21,13 +21,13 @@ pub struct ClientOptions {
     pub config_path: Option<PathBuf>,
     /// How long an operation is retried. In a large transfer it applies to each piece or window.
     pub timeout: Duration,
-    /// Larger writes are divided into pieces of this size.
+    /// Larger writes are divided into pieces of this size, and after 64 of them into larger ones.
     pub piece_bytes: usize,
     /// A write of up to this size, at most 4 KiB, sends its data with its commit.
     pub max_inline_bytes: usize,
     /// Smaller pieces are replicated even if the cluster has coded groups.
     pub min_coded_bytes: usize,
-    /// How many pieces one transaction uploads at a time.
+    /// How many pieces of `piece_bytes` one transaction uploads at a time.
     pub max_concurrent_uploads: usize,
     /// Larger reads are divided into windows of this size, each resolved and fetched separately.
     pub read_window_bytes: usize,

@@ -1,7 +1,7 @@
 //! Builds a commit record from a stream of ranges, uploading their pieces in parallel.
 //!
-//! At most `max_concurrent_uploads` pieces are in memory. All of them belong to one lease, and the
-//! record exists only once every piece is durable on a quorum (I1).
+//! At most `max_concurrent_uploads` times `piece_bytes`, or one piece, is being uploaded. All pieces
+//! belong to one lease, and the record exists only once every piece is durable on a quorum (I1).
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -86,7 +86,8 @@ impl RecordBuilder {
 
     async fn start_upload(&mut self, data: Bytes) -> Result<()> {
         let (session, cause) = (self.file.session.clone(), self.cause);
-        if self.uploads.len() == session.options.max_concurrent_uploads
+        let max_bytes = session.options.max_concurrent_uploads * session.options.piece_bytes;
+        while (self.uploads.len() + 1) * self.packer.get_piece_bytes() > max_bytes
             && let Some(oldest_upload) = self.uploads.pop_front()
         {
             self.pieces.push(oldest_upload.await?);

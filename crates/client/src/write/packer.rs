@@ -13,6 +13,9 @@ use smallvec::SmallVec;
 
 use super::range::WriteRange;
 
+/// From this piece on, pieces are larger by the factor, because each costs memory on the nodes.
+const FIRST_GROWN_PIECE_INDEX: u32 = 64;
+const GROWTH_FACTOR: usize = 4;
 /// From this piece on, pieces have the maximum size, so that one version can exceed 1 TiB.
 const FIRST_LARGE_PIECE_INDEX: u32 = 1 << 16;
 
@@ -60,10 +63,16 @@ impl PiecePacker {
             return None;
         }
         self.piece_index += 1;
-        if self.piece_index == FIRST_LARGE_PIECE_INDEX {
-            self.piece_bytes = MAX_PIECE_BYTES;
-        }
+        self.piece_bytes = match self.piece_index {
+            FIRST_GROWN_PIECE_INDEX => MAX_PIECE_BYTES.min(self.piece_bytes * GROWTH_FACTOR),
+            FIRST_LARGE_PIECE_INDEX => MAX_PIECE_BYTES,
+            _ => self.piece_bytes,
+        };
         Some(mem::take(&mut self.piece))
+    }
+
+    pub(crate) fn get_piece_bytes(&self) -> usize {
+        self.piece_bytes
     }
 
     /// Returns all runs and all data, unless a piece has been taken.
@@ -176,6 +185,13 @@ mod tests {
         let (pieces, _) = pack_ranges(100, &[WriteRange::new(3, data.clone()).unwrap()]);
         let addresses: Vec<_> = pieces.iter().map(|piece| piece.as_ptr()).collect();
         assert_eq!(addresses, data.chunks(100).map(<[u8]>::as_ptr).collect::<Vec<_>>());
+    }
+
+    #[test]
+    fn a_long_write_continues_with_larger_pieces() {
+        let (pieces, _) = pack_ranges(10, &[WriteRange::new(0, &[1; 725][..]).unwrap()]);
+        let lengths = Vec::from_iter(pieces.iter().map(Bytes::len));
+        assert_eq!(lengths, [&[10; 64][..], &[40, 40, 5]].concat());
     }
 
     proptest! {
