@@ -1,0 +1,47 @@
+// What the files of the shim share.
+
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <mpi.h>
+#include <stdlib.h>
+
+#include "core.h"
+
+// Starts the definition of MPI_File_NAME. It also replaces PMPI_File_NAME, which the Fortran
+// bindings of Open MPI call, and through which a profiler reaches the layer.
+#define INTERCEPT(name, ...)                                                                      \
+    __attribute__((weak, alias("PMPI_File_" #name), visibility("default"))) int MPI_File_##name(__VA_ARGS__); \
+    __attribute__((visibility("default"))) int PMPI_File_##name(__VA_ARGS__)
+
+// Calls the function of the MPI library that INTERCEPT has replaced.
+#define FORWARD(name, ...)                                                                        \
+    ({                                                                                            \
+        static __typeof__(PMPI_File_##name) *_Atomic original;                                    \
+        if (!original) original = dlsym(RTLD_NEXT, "PMPI_File_" #name);                           \
+        (*original)(__VA_ARGS__);                                                                 \
+    })
+
+// A writable file in the store. The MPI library has it open too, and keeps its file pointers.
+typedef struct OpenFile {
+    struct OpenFile *next;
+    MPI_File handle;
+    NativeFile *native;
+    MPI_Comm communicator;
+    bool is_readable;
+    // NULL while the data representation is not "native". The MPI library then does all transfers.
+    Layout *view;
+    MPI_Offset displacement;
+    MPI_Count element_bytes;
+    // The result of the split collective call that has begun, if any.
+    bool has_split_call;
+    MPI_Count split_byte_count;
+} OpenFile;
+
+// Returns NULL if the MPI library must do the transfers of `handle`.
+OpenFile *find_native_file(MPI_File handle);
+Layout *decode_datatype(MPI_Datatype datatype);
+int convert_status(Status status);
+// Calls the error handler of `handle` unless `error` is MPI_SUCCESS, and returns `error`.
+int raise_error(MPI_File handle, int error);
+// Like calloc, but ends the process instead of returning NULL.
+void *allocate_array(size_t count, size_t element_bytes);

@@ -1,0 +1,117 @@
+//! The part of the MPI-IO layer that is independent of the MPI implementation.
+//!
+//! The C code in `shim` is compiled for each implementation. It intercepts the calls, and passes
+//! them to these functions, which `shim/core.h` declares.
+
+mod buffer;
+mod datatype;
+mod file;
+mod layout;
+
+use std::ffi::{CStr, c_char};
+use std::io::Write;
+
+use piecelog_client::{ErrorKind, Result};
+
+use crate::buffer::Buffer;
+use crate::datatype::{Combiner, compute_runs};
+use crate::file::File;
+use crate::layout::Layout;
+
+#[repr(C)]
+pub enum Status {
+    Success,
+    NoSpace,
+    PermissionDenied,
+    OtherFailure,
+}
+
+/// One read or write.
+#[repr(C)]
+pub struct Transfer<'a> {
+    view: &'a Layout,
+    displacement: i64,
+    /// The number of bytes of the view that precede the data.
+    position: i64,
+    address: *const u8,
+    count: i64,
+    datatype: &'a Layout,
+    is_write: bool,
+    is_atomic: bool,
+}
+
+/// Prints an error, because MPI reports only its class, and many programs ignore even that.
+fn report_result(result: Result<()>) -> Status {
+    let Err(error) = result else { return Status::Success };
+    writeln!(std::io::stderr(), "piecelog: {error}").ok();
+    match error.kind {
+        ErrorKind::NoSpace => Status::NoSpace,
+        ErrorKind::PermissionDenied => Status::PermissionDenied,
+        _ => Status::OtherFailure,
+    }
+}
+
+/// Takes the ownership of the children.
+///
+/// # Safety
+/// Each pointer must be non-null, and refer to an array of the given length.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn piecelog_mpiio_create_layout(
+    combiner: Combiner,
+    arguments: *const i64,
+    argument_count: usize,
+    children: *const Box<Layout>,
+    child_count: usize,
+    extent: i64,
+) -> Box<Layout> {
+    // SAFETY: The caller guarantees the lengths, and does not use the children again.
+    let (arguments, children) = unsafe {
+        let children = Vec::from_iter((0..child_count).map(|index| children.add(index).read()));
+        (std::slice::from_raw_parts(arguments, argument_count), children)
+    };
+    Box::new(Layout::new(compute_runs(combiner, arguments, &children), extent))
+}
+
+#[unsafe(no_mangle)]
+pub extern "C" fn piecelog_mpiio_free_layout(layout: Option<Box<Layout>>) {
+    drop(layout);
+}
+
+/// Leaves `file` null if `path` belongs to another file system.
+///
+/// # Safety
+/// `path` must be a C string.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn piecelog_mpiio_open(
+    path: *const c_char,
+    file: &mut Option<Box<File>>,
+) -> Status {
+    // SAFETY: The caller guarantees that.
+    let path = unsafe { CStr::from_ptr(path) };
+    report_result(File::open(path).map(|result| *file = result.map(Box::new)))
+}
+
+#[unsafe(no_mangle)]
+pub extern "C" fn piecelog_mpiio_close(file: Option<Box<File>>) {
+    file.into_iter().for_each(|file| file.close());
+}
+
+/// # Safety
+/// `transfer` must describe valid memory.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn piecelog_mpiio_transfer(
+    file: &File,
+    transfer: &Transfer<'_>,
+    byte_count: &mut i64,
+) -> Status {
+    let Transfer { view, displacement, position, address, count, datatype, .. } = *transfer;
+    // SAFETY: The caller guarantees that.
+    let buffer = unsafe { Buffer::new(address, count, datatype) };
+    let runs = view.select_runs(displacement, position, position + buffer.count_bytes());
+    let result = match transfer.is_write {
+        _ if runs.0.is_empty() => Ok(0),
+        true => file.write_runs(&runs, &buffer, transfer.is_atomic).map(|()| buffer.count_bytes()),
+        false => file.read_runs(&runs, &buffer),
+    };
+    report_result(result.map(|length| *byte_count = length))
+}
