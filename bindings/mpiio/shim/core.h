@@ -26,6 +26,7 @@ typedef struct {
 Layout *piecelog_mpiio_create_layout(Combiner combiner, const int64_t *arguments, size_t argument_count,
                                      Layout *const *children, size_t child_count, int64_t extent);
 void piecelog_mpiio_free_layout(Layout *layout);
+int64_t piecelog_mpiio_count_bytes_before(const Layout *view, int64_t offset);
 Status piecelog_mpiio_open(const char *path, NativeFile **file);
 void piecelog_mpiio_close(NativeFile *file);
 Status piecelog_mpiio_transfer(const NativeFile *file, const Transfer *transfer, int64_t *byte_count);

@@ -1,4 +1,4 @@
-// Intercepts the calls that open and close a file, and that change its view.
+// Intercepts the calls that open and close a file, and those about its view and its individual pointer.
 
 #include "shim.h"
 
@@ -61,6 +61,7 @@ INTERCEPT(open, MPI_Comm communicator, const char *name, int mode, MPI_Info info
     OpenFile *file = allocate_array(1, sizeof *file);
     *file = (OpenFile){.handle = *handle, .native = native, .is_readable = mode & MPI_MODE_RDWR,
                        .view = decode_datatype(MPI_BYTE), .element_bytes = 1};
+    FORWARD(get_position, *handle, &file->position);
     PMPI_Comm_dup(communicator, &file->communicator);
     pthread_mutex_lock(&open_files_mutex);
     file->next = open_files;
@@ -93,6 +94,32 @@ INTERCEPT(set_view, MPI_File handle, MPI_Offset displacement, MPI_Datatype eleme
     piecelog_mpiio_free_layout(file->view);
     file->view = is_native ? decode_datatype(file_type) : NULL;
     file->displacement = displacement;
+    file->position = 0;
     PMPI_Type_size_x(element_type, &file->element_bytes);
+    return MPI_SUCCESS;
+}
+
+INTERCEPT(get_position, MPI_File handle, MPI_Offset *position) {
+    OpenFile *file = find_native_file(handle);
+    if (!file) return FORWARD(get_position, handle, position);
+    *position = file->position;
+    return MPI_SUCCESS;
+}
+
+INTERCEPT(seek, MPI_File handle, MPI_Offset offset, int origin) {
+    OpenFile *file = find_native_file(handle);
+    if (!file) return FORWARD(seek, handle, offset, origin);
+    if (origin == MPI_SEEK_CUR) offset += file->position;
+    if (origin == MPI_SEEK_END && file->element_bytes > 0) {
+        MPI_Offset size;
+        int error = PMPI_File_get_size(handle, &size);
+        if (error != MPI_SUCCESS) return error;
+        int64_t byte_count = piecelog_mpiio_count_bytes_before(file->view, size - file->displacement);
+        offset += (byte_count + file->element_bytes - 1) / file->element_bytes;
+    }
+    if (offset < 0 || (origin != MPI_SEEK_SET && origin != MPI_SEEK_CUR && origin != MPI_SEEK_END)) {
+        return raise_error(handle, MPI_ERR_ARG);
+    }
+    file->position = offset;
     return MPI_SUCCESS;
 }

@@ -21,7 +21,7 @@
         (*original)(__VA_ARGS__);                                                                 \
     })
 
-// A writable file in the store. The MPI library has it open too, and keeps its file pointers.
+// A writable file in the store. The MPI library has it open too, and keeps its shared file pointer.
 typedef struct OpenFile {
     struct OpenFile *next;
     MPI_File handle;
@@ -32,6 +32,8 @@ typedef struct OpenFile {
     Layout *view;
     MPI_Offset displacement;
     MPI_Count element_bytes;
+    // The individual file pointer, in elements. ROMIO miscalculates its own in some views.
+    MPI_Offset position;
     // The result of the split collective call that has begun, if any.
     bool has_split_call;
     MPI_Count split_byte_count;

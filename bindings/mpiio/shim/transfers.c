@@ -25,8 +25,7 @@ static int transfer_independently(OpenFile *file, Call call, MPI_Count *byte_cou
     if (size == 0) return MPI_SUCCESS;
     if (file->element_bytes == 0 || size * call.count % file->element_bytes != 0) return MPI_ERR_IO;
 
-    MPI_Offset offset = call.offset ? *call.offset : 0;
-    if (!call.offset) PMPI_File_get_position(file->handle, &offset);
+    MPI_Offset offset = call.offset ? *call.offset : file->position;
     int is_atomic;
     PMPI_File_get_atomicity(file->handle, &is_atomic);
     Layout *datatype = decode_datatype(call.datatype);
@@ -36,9 +35,7 @@ static int transfer_independently(OpenFile *file, Call call, MPI_Count *byte_cou
     Status status = piecelog_mpiio_transfer(file->native, &transfer, &transferred_bytes);
     piecelog_mpiio_free_layout(datatype);
     *byte_count = transferred_bytes;
-    if (!call.offset) {
-        PMPI_File_seek(file->handle, offset + transferred_bytes / file->element_bytes, MPI_SEEK_SET);
-    }
+    if (!call.offset) file->position += transferred_bytes / file->element_bytes;
     return convert_status(status);
 }
 

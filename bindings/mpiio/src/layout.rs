@@ -113,6 +113,19 @@ impl Layout {
         self.data_ends.last().copied().unwrap_or(0)
     }
 
+    /// Returns how many bytes of the data of endless copies lie before `offset`. The rows must ascend.
+    pub fn count_bytes_before(&self, offset: i64) -> i64 {
+        let Some(first) = self.runs.0.first().filter(|_| self.extent > 0) else { return 0 };
+        let copy_count = (offset - first.offset).max(0) / self.extent;
+        let offset = offset - copy_count * self.extent;
+        let count_run_bytes = |run: &Run| {
+            let (distance, stride) = ((offset - run.offset).max(0), run.stride.max(1));
+            run.count_bytes()
+                .min(distance / stride * run.length + run.length.min(distance % stride))
+        };
+        copy_count * self.count_bytes() + self.runs.0.iter().map(count_run_bytes).sum::<i64>()
+    }
+
     /// Returns the bytes `start..end` of the data of endless copies, the first at `displacement`.
     pub fn select_runs(&self, displacement: i64, mut start: i64, end: i64) -> Runs {
         let (mut runs, size) = (Runs::default(), self.count_bytes());

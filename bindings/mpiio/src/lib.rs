@@ -77,6 +77,11 @@ pub extern "C" fn piecelog_mpiio_free_layout(layout: Option<Box<Layout>>) {
     drop(layout);
 }
 
+#[unsafe(no_mangle)]
+pub extern "C" fn piecelog_mpiio_count_bytes_before(view: &Layout, offset: i64) -> i64 {
+    view.count_bytes_before(offset)
+}
+
 /// Leaves `file` null if `path` belongs to another file system.
 ///
 /// # Safety

@@ -45,7 +45,9 @@ def test_each_call_is_one_version(run_mpi_program, implementation, mode, paths, 
 
 
 @for_each_implementation
-def test_random_datatypes_select_the_bytes_of_mpi_pack(run_mpi_program, implementation, path, file):
+def test_random_datatypes_select_the_bytes_of_a_message(
+    run_mpi_program, implementation, path, file
+):
     write_count = int(run_mpi_program(implementation, "mpi_io_datatypes.c", path, rank_count=1))
     # A truncation precedes each write, and that of the empty file may create no version.
     assert file.stat().version in [2 * write_count - 1, 2 * write_count]

@@ -20,8 +20,9 @@ use headers::{
     IfNoneMatch, IfRange,
 };
 use http_range::HttpRange;
-use piecelog_client::{Snapshot, Version};
+use piecelog_client::{Bytes, Snapshot, Version};
 
+use crate::downloads::Part;
 use crate::error::{HttpError, HttpResult};
 use crate::file_request::{FileRequest, format_version_id};
 use crate::state::{GatewayState, SharedState};
@@ -29,6 +30,7 @@ use crate::token_claims::TokenClaims;
 
 const VERSION_HEADER: HeaderName = HeaderName::from_static("x-piecelog-version");
 const IMMUTABLE: HeaderValue = HeaderValue::from_static("private, max-age=86400, immutable");
+const MAX_RANGE_COUNT: usize = 10_000;
 /// fsspec reports only the status line of an error.
 const MUTABLE_RANGE_REASON: &str =
     "Conflict: a range needs an immutable URL, so open a signed URL or fs.info(url)[\"url\"]";
@@ -112,26 +114,52 @@ async fn build_content_response(
     }
     let size = snapshot.size();
     let mut headers = HeaderMap::new();
-    let (status, range) = match parse_range(request, etag, size) {
-        Ok(None) => (StatusCode::OK, 0..size),
-        Ok(Some(range)) => {
-            headers.typed_insert(
-                ContentRange::bytes(range.clone(), size).expect("the range is valid"),
-            );
-            (StatusCode::PARTIAL_CONTENT, range)
+    headers.typed_insert(ContentType::octet_stream());
+    let (status, parts) = match parse_ranges(request, etag, size) {
+        Ok(None) => (StatusCode::OK, vec![Part { prefix: Bytes::new(), range: 0..size }]),
+        Ok(Some(ranges)) => {
+            let boundary = state.client.router().pool().environment().generate_random();
+            (StatusCode::PARTIAL_CONTENT, describe_ranges(ranges, size, boundary, &mut headers))
         }
         Err(error) => {
+            headers.clear();
             headers.typed_insert(ContentRange::unsatisfied_bytes(size));
             return Ok((headers, error).into_response());
         }
     };
-    headers.typed_insert(ContentType::octet_stream());
-    headers.typed_insert(ContentLength(range.end - range.start));
+    headers.typed_insert(ContentLength(parts.iter().map(Part::count_bytes).sum()));
     if request.method == Method::HEAD {
         return Ok((status, headers).into_response());
     }
     let claims = *request.extensions.get().expect("the request is authenticated");
-    Ok((status, headers, open_body(state, snapshot, range, claims).await?).into_response())
+    Ok((status, headers, open_body(state, snapshot, parts, claims).await?).into_response())
+}
+
+/// Several ranges become a `multipart/byteranges` body, in the order of the request.
+fn describe_ranges(
+    ranges: Vec<Range<u64>>,
+    size: u64,
+    boundary: u64,
+    headers: &mut HeaderMap,
+) -> Vec<Part> {
+    if let [range] = &ranges[..] {
+        headers.typed_insert(ContentRange::bytes(range.clone(), size).expect("the range is valid"));
+        return vec![Part { prefix: Bytes::new(), range: range.clone() }];
+    }
+    let content_type = format!("multipart/byteranges; boundary={boundary:016x}");
+    headers.insert(header::CONTENT_TYPE, content_type.parse().expect("the type is ASCII"));
+    let parts = ranges.into_iter().map(|range| {
+        let prefix = format!(
+            "\r\n--{boundary:016x}\r\nContent-Type: application/octet-stream\r\n\
+             Content-Range: bytes {}-{}/{size}\r\n\r\n",
+            range.start,
+            range.end - 1
+        );
+        Part { prefix: prefix.into(), range }
+    });
+    parts
+        .chain([Part { prefix: format!("\r\n--{boundary:016x}--\r\n").into(), range: 0..0 }])
+        .collect()
 }
 
 /// Returns the status of a conditional request that gets no content.
@@ -148,7 +176,7 @@ fn get_byte_range(headers: &HeaderMap) -> Option<&HeaderValue> {
 }
 
 /// Returns `None` if the whole file is requested. RFC 9110 defines ranges only for `GET`.
-fn parse_range(request: &Parts, etag: &ETag, size: u64) -> HttpResult<Option<Range<u64>>> {
+fn parse_ranges(request: &Parts, etag: &ETag, size: u64) -> HttpResult<Option<Vec<Range<u64>>>> {
     if request.method != Method::GET {
         return Ok(None);
     }
@@ -156,13 +184,20 @@ fn parse_range(request: &Parts, etag: &ETag, size: u64) -> HttpResult<Option<Ran
     let is_outdated =
         headers.typed_get::<IfRange>().is_some_and(|header| header.is_modified(Some(etag), None));
     let Some(value) = get_byte_range(headers).filter(|_| !is_outdated) else { return Ok(None) };
-    match HttpRange::parse_bytes(value.as_bytes(), size).as_deref() {
-        Ok(&[HttpRange { start, length }]) if length > 0 => Ok(Some(start..start + length)),
-        _ => Err(HttpError::new(
+    let ranges = HttpRange::parse_bytes(value.as_bytes(), size).unwrap_or_default();
+    let ranges = ranges.iter().map(|range| range.start..range.start + range.length);
+    let ranges = Vec::from_iter(ranges.filter(|range| !range.is_empty()));
+    let count_bytes = || ranges.iter().map(|range| range.end - range.start).sum::<u64>();
+    if !(1..=MAX_RANGE_COUNT).contains(&ranges.len()) || count_bytes() > size {
+        return Err(HttpError::new(
             StatusCode::RANGE_NOT_SATISFIABLE,
-            format!("Range {value:?} must be one byte range that begins below the size {size}"),
-        )),
+            format!(
+                "Range must have 1 to {MAX_RANGE_COUNT} byte ranges that begin below the size \
+                 {size}, and whose total length does not exceed it"
+            ),
+        ));
     }
+    Ok(Some(ranges))
 }
 
 /// Reads the first chunk before the status is sent. A later error closes the connection before the
@@ -170,10 +205,10 @@ fn parse_range(request: &Parts, etag: &ETag, size: u64) -> HttpResult<Option<Ran
 async fn open_body(
     state: &GatewayState,
     snapshot: &Snapshot,
-    range: Range<u64>,
+    parts: Vec<Part>,
     claims: TokenClaims,
 ) -> HttpResult<Body> {
-    let mut scan = state.downloads.start_download(snapshot.clone(), range)?;
+    let mut scan = state.downloads.start_download(snapshot.clone(), parts)?;
     let first_chunk = scan.try_next().await?;
     let sent_bytes = state.metrics.sent_bytes.clone();
     let router = state.client.router().clone();

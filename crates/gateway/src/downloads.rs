@@ -3,6 +3,7 @@
 //! All downloads share one budget for prefetching. While it is exhausted, each reads one small
 //! window at a time, so slow clients reduce the speed of the others but never block them.
 
+use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -19,6 +20,18 @@ const LARGE_WINDOW_BYTES: u64 = 4 << 20;
 const MAX_LARGE_WINDOW_COUNT: usize = 64;
 const MAX_WINDOWS_PER_DOWNLOAD: usize = 8;
 
+/// A part of a response: literal bytes, and then a range of the file.
+pub(crate) struct Part {
+    pub(crate) prefix: Bytes,
+    pub(crate) range: Range<u64>,
+}
+
+impl Part {
+    pub(crate) fn count_bytes(&self) -> u64 {
+        self.prefix.len() as u64 + self.range.end - self.range.start
+    }
+}
+
 pub(crate) struct DownloadLimits {
     downloads: Arc<Semaphore>,
     large_windows: Arc<Semaphore>,
@@ -32,18 +45,19 @@ impl DownloadLimits {
         }
     }
 
-    pub(crate) fn start_download(&self, snapshot: Snapshot, range: Range<u64>) -> Result<Scan> {
+    pub(crate) fn start_download(&self, snapshot: Snapshot, parts: Vec<Part>) -> Result<Scan> {
         let _permit = self.downloads.clone().try_acquire_owned().map_err(|_| {
             format_error!(
                 Unavailable,
                 "the gateway has reached its limit of {MAX_DOWNLOAD_COUNT} concurrent downloads"
             )
         })?;
-        if range.end - range.start > LARGE_WINDOW_BYTES {
+        if parts.iter().map(Part::count_bytes).sum::<u64>() > LARGE_WINDOW_BYTES {
             snapshot.keep_pinned();
         }
         let (large_windows, windows) = (self.large_windows.clone(), FuturesOrdered::new());
-        let download = Download { snapshot, remaining: range, large_windows, windows, _permit };
+        let download =
+            Download { snapshot, remaining: parts.into(), large_windows, windows, _permit };
         let windows = stream::try_unfold(download, async |mut download| {
             download.start_windows();
             Result::<_>::Ok(download.windows.try_next().await?.map(|chunks| (chunks, download)))
@@ -55,7 +69,7 @@ impl DownloadLimits {
 struct Download {
     snapshot: Snapshot,
     /// The bytes that no window covers yet.
-    remaining: Range<u64>,
+    remaining: VecDeque<Part>,
     large_windows: Arc<Semaphore>,
     windows: FuturesOrdered<BoxFuture<'static, Result<Vec<Bytes>>>>,
     _permit: OwnedSemaphorePermit,
@@ -63,8 +77,10 @@ struct Download {
 
 impl Download {
     fn start_windows(&mut self) {
-        let Self { snapshot, remaining: range, windows, .. } = self;
-        while !range.is_empty() && windows.len() < MAX_WINDOWS_PER_DOWNLOAD {
+        let Self { snapshot, remaining, windows, .. } = self;
+        while windows.len() < MAX_WINDOWS_PER_DOWNLOAD
+            && let Some(Part { prefix, range }) = remaining.front_mut()
+        {
             let permit = self.large_windows.clone().try_acquire_owned().ok().map(Arc::new);
             if permit.is_none() && !windows.is_empty() {
                 return;
@@ -74,8 +90,10 @@ impl Download {
             let attach_permit =
                 move |data| Bytes::from_owner(Chunk { data, _permit: permit.clone() });
             let chunks = snapshot.scan(range.start, length).map_ok(attach_permit);
-            windows.push_back(chunks.try_collect().boxed());
+            let prefix = Some(std::mem::take(prefix)).filter(|prefix| !prefix.is_empty());
+            windows.push_back(stream::iter(prefix.map(Ok)).chain(chunks).try_collect().boxed());
             range.start += length;
+            remaining.pop_front_if(|part| part.range.is_empty());
         }
     }
 }

@@ -50,10 +50,27 @@ def test_ranges(gateway, file, path):
         response = gateway.send_request(url, {"Range": f"bytes={requested}"})
         assert (response.status_code, response.text) == (206, expected)
         assert response.headers["Content-Range"] == f"bytes {expected_range}/10"
-    for requested in ["10-", "5-2", "-0", "a-b", "0-1,4-5"]:
+    for requested in ["10-", "5-2", "-0", "a-b", "0-7,2-9", "10-,11-"]:
         response = gateway.send_request(url, {"Range": f"bytes={requested}"})
         assert (response.status_code, response.headers["Content-Range"]) == (416, "bytes */10")
     assert gateway.send_request(f"/files{path}", {"Range": "items=0-1"}).text == "0123456789"
+
+
+def test_several_ranges_form_one_multipart_response(gateway, file, path):
+    data = os.urandom(9 << 20)
+    file.write(0, data)
+    url = gateway.resolve_url(f"/files{path}")
+    ranges = [(5 << 20, 9 << 20), (3, 4), *((start, start + 70) for start in range(100, 9000, 90))]
+    requested = ",".join(f"{start}-{end - 1}" for start, end in [*ranges, (len(data), 1 << 30)])
+    response = gateway.send_request(url, {"Range": f"bytes={requested}"})
+    media_type, boundary = response.headers["Content-Type"].split("; boundary=")
+    assert (response.status_code, media_type) == (206, "multipart/byteranges")
+    _, *parts, trailer = response.content.split(f"\r\n--{boundary}".encode())
+    assert trailer == b"--\r\n"
+    for part, (start, end) in zip(parts, ranges, strict=True):
+        header, content = part.split(b"\r\n\r\n", 1)
+        assert header.endswith(f"Content-Range: bytes {start}-{end - 1}/{len(data)}".encode())
+        assert content == data[start:end]
 
 
 def test_conditional_requests(gateway, file, path):

@@ -1,5 +1,5 @@
-// Writes and reads the file PATH through random datatypes, with each kind of call. MPI_Pack and
-// MPI_Unpack give the expected bytes. Prints the number of writes.
+// Writes and reads the file PATH through random datatypes, with each kind of call. A message
+// to the same process tells which bytes a type selects. Prints the number of writes.
 
 #include <assert.h>
 #include <fcntl.h>
@@ -10,6 +10,9 @@
 #include <unistd.h>
 
 enum { ROUND_COUNT = 150, COPY_COUNT = 3, MAX_EXTENT = 100000, DISPLACEMENT = 11 };
+
+// ROMIO refuses a view with large counts.
+static int may_have_large_counts;
 
 static int choose(int minimum, int maximum) { return minimum + rand() % (maximum - minimum + 1); }
 
@@ -34,13 +37,17 @@ static MPI_Datatype create_type(int depth) {
         case 4: MPI_Type_create_hindexed(3, lengths, addresses, child, &type); break;
         case 5: MPI_Type_create_indexed_block(3, lengths[0], indexes, child, &type); break;
         case 6: MPI_Type_create_hindexed_block(3, lengths[0], addresses, child, &type); break;
-        case 7: MPI_Type_create_struct(2, lengths, addresses, (MPI_Datatype[]){child, MPI_SHORT}, &type); break;
+        case 7:
+            MPI_Type_create_struct(2, lengths, addresses, (MPI_Datatype[]){child, MPI_SHORT}, &type);
+            // The explicit upper bound of a child would exclude the last member from the extent.
+            MPI_Type_create_resized(type, 0, addresses[1] + 8, &type);
+            break;
         case 8: MPI_Type_create_resized(child, 0, extent + 8 * choose(0, 2), &type); break;
         case 9: MPI_Type_dup(child, &type); break;
         case 10: {
             int starts[] = {choose(0, 1), choose(0, 1)};
 #if MPI_VERSION >= 4
-            if (choose(0, 1)) {
+            if (may_have_large_counts) {
                 MPI_Type_create_subarray_c(2, (MPI_Count[]){sizes[0], sizes[1]}, (MPI_Count[]){lengths[0], lengths[1]},
                                            (MPI_Count[]){starts[0], starts[1]}, order, child, &type);
                 break;
@@ -94,35 +101,59 @@ static MPI_Datatype create_small_type(int *size) {
 DEFINE_TRANSFER(write)
 DEFINE_TRANSFER(read)
 
+// MPI_Pack of MPICH 4.0 can omit the last bytes of a contiguous type.
+static char *pack_data(const char *data, int count, MPI_Datatype type) {
+    int size;
+    MPI_Type_size(type, &size);
+    char *packed = calloc(count, size);
+    MPI_Sendrecv(data, count, type, 0, 0, packed, count * size, MPI_PACKED, 0, 0, MPI_COMM_SELF, MPI_STATUS_IGNORE);
+    return packed;
+}
+
+// Checks that `count` items of `type` hold `expected` from `offset`, and that all other bytes are 0.
+static void check_bytes(const char *data, int count, MPI_Datatype type, int offset, const char *expected, int size) {
+    int nonzero_count = 0;
+    char *packed = pack_data(data, count, type);
+    for (MPI_Aint index = 0; index < count * get_extent(type); index++) nonzero_count += data[index] != 0;
+    assert(nonzero_count == size && memcmp(packed + offset, expected, size) == 0);
+    free(packed);
+}
+
 static void check_round(MPI_File file, int descriptor) {
-    int view_size, memory_size, position = 0;
-    MPI_Datatype view = create_small_type(&view_size), memory_type = create_small_type(&memory_size);
+    int view_size, memory_size;
+    MPI_Datatype view;
+    may_have_large_counts = 0;
+    // Open MPI refuses some valid views.
+    do view = create_small_type(&view_size);
+    while (MPI_File_set_view(file, DISPLACEMENT, MPI_BYTE, view, "native", MPI_INFO_NULL) != MPI_SUCCESS);
+    may_have_large_counts = 1;
+    MPI_Datatype memory_type = create_small_type(&memory_size);
     int offset = choose(0, 2 * view_size), size = COPY_COUNT * memory_size;
     int view_count = (offset + size) / view_size + 1;
     size_t memory_bytes = COPY_COUNT * get_extent(memory_type), file_bytes = DISPLACEMENT + view_count * get_extent(view);
-    char *memory = malloc(memory_bytes), *packed = calloc(view_count, view_size);
-    char *expected = calloc(1, file_bytes), *actual = calloc(1, file_bytes);
+    char *memory = malloc(memory_bytes);
     for (size_t index = 0; index < memory_bytes; index++) memory[index] = choose(1, 255);
-    MPI_Pack(memory, COPY_COUNT, memory_type, packed + offset, size, &position, MPI_COMM_SELF);
-    MPI_Unpack(packed, view_count * view_size, &(int){0}, expected + DISPLACEMENT, view_count, view, MPI_COMM_SELF);
+    char *packed = pack_data(memory, COPY_COUNT, memory_type);
 
     MPI_File_set_size(file, 0);
-    MPI_File_set_view(file, DISPLACEMENT, MPI_BYTE, view, "native", MPI_INFO_NULL);
     assert(write_data(file, offset, memory, COPY_COUNT, memory_type) == size);
-    assert(pread(descriptor, actual, file_bytes, 0) > 0 && memcmp(actual, expected, file_bytes) == 0);
+    char *content = calloc(1, file_bytes), *read_memory = calloc(2, memory_bytes);
+    assert(pread(descriptor, content, file_bytes, 0) > 0);
+    check_bytes(content + DISPLACEMENT, view_count, view, offset, packed, size);
+    MPI_Offset end;
+    MPI_File_seek(file, 0, MPI_SEEK_END);
+    MPI_File_get_position(file, &end);
+    assert(end == offset + size);
 
     // The read asks for one item beyond the end of the file.
-    char *read_memory = calloc(2, memory_bytes), *expected_memory = calloc(2, memory_bytes);
-    MPI_Unpack(packed + offset, size, &(int){0}, expected_memory, COPY_COUNT, memory_type, MPI_COMM_SELF);
     assert(read_data(file, offset, read_memory, COPY_COUNT + 1, memory_type) == size);
-    assert(memcmp(read_memory, expected_memory, 2 * memory_bytes) == 0);
-    free(memory), free(packed), free(expected), free(actual), free(read_memory), free(expected_memory);
+    check_bytes(read_memory, COPY_COUNT + 1, memory_type, 0, packed, size);
+    free(memory), free(packed), free(content), free(read_memory);
 }
 
 int main(int argument_count, char **arguments) {
     MPI_Init(NULL, NULL);
     MPI_File file;
-    MPI_File_set_errhandler(MPI_FILE_NULL, MPI_ERRORS_ARE_FATAL);
     MPI_File_open(MPI_COMM_WORLD, arguments[1], MPI_MODE_CREATE | MPI_MODE_RDWR, MPI_INFO_NULL, &file);
     int descriptor = open(arguments[1], O_RDWR);
     for (int round = 0; round < ROUND_COUNT; round++) check_round(file, descriptor);
