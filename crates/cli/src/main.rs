@@ -5,6 +5,7 @@ mod arguments;
 mod commands;
 mod exit_code;
 mod logging;
+mod memory_limit;
 mod output;
 mod process;
 mod progress;

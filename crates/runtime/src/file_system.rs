@@ -100,6 +100,12 @@ pub trait File: Send + Sync {
         if is_within_file { Ok(()) } else { Err(io::ErrorKind::UnexpectedEof.into()) }
     }
 
+    /// Returns whether a range of a file with a read limit is in the page cache. It never blocks.
+    fn is_cached(&self, offset: u64, length: usize) -> bool;
+
+    /// Appends a range to `buffer` if [`File::is_cached`], and returns whether it has. It never blocks.
+    fn append_cached(&self, offset: u64, length: usize, buffer: &mut Vec<u8>) -> bool;
+
     /// Makes reads through this handle fetch only the requested ranges, within `limit`.
     fn set_read_limit(&self, _limit: &DiskReadLimit) -> io::Result<()> {
         Ok(())

@@ -23,6 +23,7 @@ use piecelog_rpc::{
 use serde::{Deserialize, Serialize, Serializer};
 
 const MIN_DISK_CAPACITY: ByteSize = ByteSize::mib(128);
+const MIN_MEMORY: ByteSize = ByteSize::mib(256);
 const MIN_RATE: ByteSize = ByteSize::kib(64);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -59,6 +60,11 @@ pub struct Limits {
     #[serde(default, serialize_with = "serialize_exact_limit")]
     #[serde(deserialize_with = "deserialize_size")]
     pub disk_capacity: Option<ByteSize>,
+    /// The most memory for the storage role. The default is the limit of the process's cgroup, or
+    /// else the memory of the machine.
+    #[serde(default, serialize_with = "serialize_exact_limit")]
+    #[serde(deserialize_with = "deserialize_size")]
+    pub memory: Option<ByteSize>,
     /// 0 leaves all compaction to the other nodes.
     #[serde(default, serialize_with = "serialize_exact_limit")]
     #[serde(deserialize_with = "deserialize_size")]
@@ -75,6 +81,7 @@ impl Limits {
     fn validate(&self) -> Result<()> {
         for (key, value, minimum) in [
             ("disk_capacity", self.disk_capacity, MIN_DISK_CAPACITY),
+            ("memory", self.memory, MIN_MEMORY),
             ("compaction_rate", self.compaction_rate.filter(|rate| rate.0 > 0), MIN_RATE),
             ("repair_rate", self.repair_rate, MIN_RATE),
             ("scrub_rate", self.scrub_rate, MIN_RATE),

@@ -31,6 +31,8 @@ pub struct NodeOptions {
     pub is_new_cluster: bool,
     /// Distinguishes this machine from one that has a block-level clone of its data directory.
     pub machine_id: Option<String>,
+    /// The default of `limits.memory`.
+    pub available_memory_bytes: Option<u64>,
     pub server: ServerOptions,
     pub raft: RaftOptions,
     pub witness: WitnessOptions,
@@ -54,7 +56,10 @@ impl NodeOptions {
         }
     }
 
-    fn apply_limits(&mut self, limits: &Limits) {
+    fn apply_limits(&mut self, limits: &Limits, disk_count: usize) {
+        if let Some(byte_count) = limits.memory.map(|size| size.0).or(self.available_memory_bytes) {
+            self.storage.apply_memory_limit(byte_count, disk_count);
+        }
         let store = &mut self.storage.store;
         store.capacity_bytes = limits.disk_capacity.map(|size| size.0).or(store.capacity_bytes);
         for (rate, limit) in [
@@ -83,7 +88,7 @@ impl Node {
         mut options: NodeOptions,
     ) -> Result<Self, NodeError> {
         config.validate()?;
-        options.apply_limits(&config.limits);
+        options.apply_limits(&config.limits, config.data_directories.len());
         let services = Services::open(&environment, &config, &options).await?;
         let address = config.listen_address.as_ref().unwrap_or(&config.address);
         let (cluster_id, node_id) = (config.cluster.cluster_id, services.context.node_id);

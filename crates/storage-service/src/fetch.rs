@@ -1,6 +1,7 @@
 //! Answers the fetches of clients.
 //!
-//! The fragments of each file are read independently, so a file whose reads hang delays only its own.
+//! Cached fragments are answered at once, on the event loop that has received the fetch. The other
+//! fragments of each file are read independently, so a file whose reads hang delays only its own.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -14,7 +15,7 @@ use piecelog_proto::limits::{MAX_FETCH_BYTES, MAX_FETCH_FRAGMENTS};
 use piecelog_proto::storage::{FetchParts, Fragment, FragmentStatus, PartKind, StripeHeader};
 use piecelog_rpc::Payload;
 use piecelog_runtime::DataSource;
-use piecelog_storage::{OpenedFragment, PartId, PieceError, VerifiedChunks};
+use piecelog_storage::{OpenedFragment, PartId, PieceError, SlotFragment, VerifiedChunks};
 use tokio::time::timeout;
 
 use super::conversion::decode_missing_copies;
@@ -34,18 +35,64 @@ pub async fn fetch_parts(
     check_limit("total fragment length", byte_count, MAX_FETCH_BYTES)?;
     let _permit = acquire_read_permit(&node, byte_count).await;
 
-    let files = node.store.group_by_file(parts.iter().map(|(fragment, _)| fragment.piece));
-    let reads = files.into_iter().map(|indexes| read_file(&node, &parts, indexes, min_length));
-    let mut reads = stream::iter(Vec::from_iter(reads)).buffer_unordered(MAX_CONCURRENT_FILE_COUNT);
+    let (mut indexes, mut spans) = (Vec::new(), Vec::new());
+    for (index, &part) in parts.iter().enumerate() {
+        if let Some(span) = get_span(part) {
+            indexes.push(index);
+            spans.push(span);
+        }
+    }
     let mut results = Vec::from_iter(parts.iter().map(|_| (FragmentStatus::Delayed, Vec::new())));
-    // The first file has no timeout, so each response answers some fragment.
-    let mut next_result = reads.next().await;
-    while let Some(result) = next_result {
-        result?.into_iter().for_each(|(index, fragment)| results[index] = fragment);
-        next_result = timeout(FILE_TIMEOUT, reads.next()).await.unwrap_or(None);
+    let fragments = node.store.open_cached_fragments(&spans, min_length).await;
+    for (index, fragment) in indexes.into_iter().zip(fragments) {
+        if let Some(fragment) = fragment {
+            results[index] = fragment;
+        }
+    }
+    if results.iter().any(is_delayed) {
+        Box::pin(read_delayed_parts(&node, &parts, min_length, &mut results)).await?;
     }
     let (statuses, sources): (_, Vec<_>) = results.into_iter().unzip();
     Ok((statuses, sources.into_iter().flatten().collect()))
+}
+
+fn is_delayed((status, _): &OpenedFragment) -> bool {
+    *status == FragmentStatus::Delayed
+}
+
+/// Returns `None` for stripes.
+fn get_span((fragment, kind): (Fragment, PartKind)) -> Option<SlotFragment> {
+    match kind {
+        PartKind::Copy => Some((fragment, None)),
+        PartKind::Slot(slot) => Some((fragment, Some(slot))),
+        PartKind::Stripes(_) => None,
+    }
+}
+
+/// Replaces those of `results` that are `Delayed`, unless their file is slow.
+async fn read_delayed_parts(
+    node: &StorageNode,
+    parts: &[(Fragment, PartKind)],
+    min_length: u32,
+    results: &mut [OpenedFragment],
+) -> Result<(), RpcError> {
+    let delayed_indexes = Vec::from_iter((0..parts.len()).filter(|&i| is_delayed(&results[i])));
+    let files = node.store.group_by_file(delayed_indexes.iter().map(|&index| parts[index].0.piece));
+    let reads = files.into_iter().map(|positions| {
+        let indexes = positions.into_iter().map(|position| delayed_indexes[position]).collect();
+        read_file(node, parts, indexes, min_length)
+    });
+    let mut reads = stream::iter(Vec::from_iter(reads)).buffer_unordered(MAX_CONCURRENT_FILE_COUNT);
+    // The timeout begins with the first answer, so each response answers some fragment.
+    let mut has_answer = delayed_indexes.len() < parts.len();
+    while let Some(result) = match has_answer {
+        true => timeout(FILE_TIMEOUT, reads.next()).await.unwrap_or(None),
+        false => reads.next().await,
+    } {
+        result?.into_iter().for_each(|(index, fragment)| results[index] = fragment);
+        has_answer = true;
+    }
+    Ok(())
 }
 
 /// Reads the `parts` at `indexes`, and returns each with its index.
@@ -58,11 +105,10 @@ async fn read_file(
     let (mut spans, mut stripe_reads): ((Vec<_>, Vec<_>), (Vec<_>, Vec<_>)) = Default::default();
     for index in indexes {
         match parts[index] {
-            (fragment, PartKind::Copy) => spans.extend([(index, (fragment, None))]),
-            (fragment, PartKind::Slot(slot)) => spans.extend([(index, (fragment, Some(slot)))]),
             (fragment, PartKind::Stripes(slot)) => {
                 stripe_reads.extend([(index, read_stripes(node, fragment, slot))]);
             }
+            part => spans.extend(get_span(part).map(|span| (index, span))),
         }
     }
     let ((span_indexes, spans), (stripe_indexes, stripe_reads)) = (spans, stripe_reads);

@@ -14,11 +14,14 @@ use super::node::StorageNode;
 
 pub fn register_handlers(node: &Arc<StorageNode>, router: &mut Router) {
     router.add_handler(node, upload_part);
-    add_payload_handler(router, node, fetch_parts);
+    router.add_handler(node, |node, request, _, responder| {
+        let response = fetch_parts(node.clone(), request);
+        node.environment.spawn_local(send_response(response, responder)).detach();
+    });
 }
 
-/// Like [`Router::add_async_handler`], for a response with a payload.
-pub fn add_payload_handler<R: Request, P: Into<Payload>, F>(
+/// Like [`Router::add_async_handler`], for a response with a payload. It runs on the pool.
+pub fn add_payload_handler<R: Request, P: Into<Payload> + 'static, F>(
     router: &mut Router,
     node: &Arc<StorageNode>,
     handler: fn(Arc<StorageNode>, R) -> F,
@@ -27,14 +30,18 @@ pub fn add_payload_handler<R: Request, P: Into<Payload>, F>(
 {
     router.add_handler(node, move |node, request, _, responder| {
         let response = handler(node.clone(), request);
-        let task = node.environment.spawn(async move {
-            match response.await {
-                Ok((response, payload)) => responder.respond_with_payload(response, payload),
-                Err(error) => responder.respond(Err(error)),
-            }
-        });
-        task.detach();
+        node.environment.spawn(send_response(response, responder)).detach();
     });
+}
+
+async fn send_response<R: Request, P: Into<Payload>>(
+    response: impl Future<Output = Result<(R::Response, P), RpcError>>,
+    responder: Responder<R>,
+) {
+    match response.await {
+        Ok((response, payload)) => responder.respond_with_payload(response, payload),
+        Err(error) => responder.respond(Err(error)),
+    }
 }
 
 fn upload_part(

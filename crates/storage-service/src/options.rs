@@ -50,3 +50,13 @@ impl Default for StorageOptions {
         }
     }
 }
+
+impl StorageOptions {
+    /// Lowers the limits so that the role needs at most three quarters of `memory_bytes`. The rest is
+    /// for connections, threads and the allocator.
+    pub fn apply_memory_limit(&mut self, memory_bytes: u64, disk_count: usize) {
+        self.store.apply_memory_limit(memory_bytes, disk_count);
+        let read_bytes = u32::try_from(memory_bytes / 16).unwrap_or(u32::MAX);
+        self.max_concurrent_read_bytes = self.max_concurrent_read_bytes.min(read_bytes);
+    }
+}

@@ -1,6 +1,5 @@
 //! One disk: its files, its free space and its counters.
 
-use std::collections::VecDeque;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -13,12 +12,14 @@ use piecelog_proto::storage::REPAIR_RESERVE_SHARE;
 pub(crate) use piecelog_runtime::is_out_of_resources;
 use piecelog_runtime::{DiskReadLimit, DiskSpace, Environment, File, OpenMode};
 use piecelog_segment::SegmentDirectory;
-use rustc_hash::FxHashMap;
+use tokio::sync::Semaphore;
 
+use crate::fifo_cache::FifoCache;
 use crate::health::DiskHealth;
+use crate::readahead::Readahead;
 use crate::scheduler::DiskScheduler;
-use crate::segment::readahead::Readahead;
 use crate::volume::files::VolumeFiles;
+use crate::volume::reader::RowCache;
 use crate::{PutCause, StoreOptions};
 
 /// Only the cleaner may take the last free files, so it works even on a completely full disk.
@@ -42,19 +43,15 @@ pub(crate) struct ContainerName {
     pub sequence: u64,
 }
 
-/// Files that are open for reading, evicted first in, first out.
-#[derive(Default)]
-struct FileCache {
-    files: FxHashMap<ContainerName, Arc<dyn File>>,
-    insertion_order: VecDeque<ContainerName>,
-}
-
 pub(crate) struct Disk {
     pub environment: Environment,
     pub options: StoreOptions,
     pub directory: SegmentDirectory,
     pub volume_files: VolumeFiles,
     pub readahead: Readahead,
+    pub row_cache: RowCache,
+    /// One for each open volume that recovery holds in memory.
+    pub scan_permits: Semaphore,
     pub scheduler: DiskScheduler,
     pub health: DiskHealth,
     pub volume_counters: Mutex<VolumeCounters>,
@@ -70,7 +67,8 @@ pub(crate) struct Disk {
     trimmable_bytes: AtomicU64,
     /// The space of the file system at that measurement, beyond half of the reserve.
     cleaning_bytes: AtomicU64,
-    file_cache: Mutex<FileCache>,
+    /// The files that are open for reading.
+    file_cache: Mutex<FifoCache<ContainerName, Arc<dyn File>>>,
     read_limit: DiskReadLimit,
 }
 
@@ -100,6 +98,9 @@ impl Disk {
         let disk = Self {
             environment: environment.clone(),
             read_limit: DiskReadLimit::new(options.max_disk_read_bytes),
+            file_cache: Mutex::new(FifoCache::new(options.max_open_file_count)),
+            row_cache: RowCache::new(options.row_cache_bytes),
+            scan_permits: Semaphore::new(options.max_scanned_volume_count),
             options,
             image_reserve_bytes,
             directory,
@@ -113,7 +114,6 @@ impl Disk {
             repair_reserve_bytes: AtomicU64::new(0),
             trimmable_bytes: AtomicU64::new(0),
             cleaning_bytes: AtomicU64::new(0),
-            file_cache: Mutex::default(),
         };
         let mut names = Vec::new();
         for (kind, sequences) in
@@ -252,32 +252,28 @@ impl Disk {
     /// Opens a container for reading. If the process has no file descriptor left, it closes the
     /// cached files, so that the next attempt can succeed.
     pub async fn open_file(&self, name: ContainerName) -> io::Result<Arc<dyn File>> {
-        if let Some(file) = self.file_cache.lock().files.get(&name) {
-            return Ok(file.clone());
+        if let Some(file) = self.get_open_file(name) {
+            return Ok(file);
         }
         let result = self.open_container(name).await;
         if result.as_ref().is_err_and(is_out_of_resources) {
-            *self.file_cache.lock() = FileCache::default();
+            self.file_cache.lock().clear();
         }
         let file = result?;
         // This also disables readahead: the neighbors of a piece belong to other ranges, or are
         // read from other replicas.
         file.set_read_limit(&self.read_limit)?;
-        let mut cache = self.file_cache.lock();
-        if cache.files.insert(name, file.clone()).is_none() {
-            cache.insertion_order.push_back(name);
-        }
-        if cache.insertion_order.len() > self.options.max_open_file_count
-            && let Some(oldest) = cache.insertion_order.pop_front()
-        {
-            cache.files.remove(&oldest);
-        }
+        self.file_cache.lock().insert(name, file.clone());
         Ok(file)
+    }
+
+    pub fn get_open_file(&self, name: ContainerName) -> Option<Arc<dyn File>> {
+        self.file_cache.lock().get(name).cloned()
     }
 
     /// Must follow the last [`Self::open_file`] of a discarded container, to release its space.
     pub fn close_file(&self, name: ContainerName) {
-        self.file_cache.lock().files.remove(&name);
+        self.file_cache.lock().remove(name);
     }
 }
 

@@ -2,6 +2,11 @@
 
 use std::time::Duration;
 
+use crate::writer::QueueKind;
+
+/// The most memory that a piece was measured to take, in the index and in its volume's layout.
+const PIECE_MEMORY_BYTES: u64 = 56;
+
 /// Every size applies to each disk.
 #[derive(Clone, Debug)]
 pub struct StoreOptions {
@@ -43,6 +48,13 @@ pub struct StoreOptions {
     pub max_disk_read_bytes: u32,
     /// The most files that are kept open for reading.
     pub max_open_file_count: usize,
+    /// The memory for the rows of volumes that are being read. They describe 400 times as much data.
+    pub row_cache_bytes: u64,
+    /// Recovery reads this many open volumes at a time, each completely into memory.
+    pub max_scanned_volume_count: usize,
+    /// Uploads fail with `NoSpace` while all disks together have this many pieces. Images and repair
+    /// may add a quarter.
+    pub max_piece_count: u64,
 }
 
 impl Default for StoreOptions {
@@ -67,11 +79,27 @@ impl Default for StoreOptions {
             maintenance_interval: Duration::from_millis(250),
             max_disk_read_bytes: 3 << 20,
             max_open_file_count: 2048,
+            row_cache_bytes: 32 << 20,
+            max_scanned_volume_count: 8,
+            max_piece_count: u64::MAX,
         }
     }
 }
 
 impl StoreOptions {
+    /// Lowers the limits so that the index takes at most half of `memory_bytes`, the queues an eighth,
+    /// the row caches 1/64, and recovery, which precedes their use, a quarter.
+    pub fn apply_memory_limit(&mut self, memory_bytes: u64, disk_count: usize) {
+        let disk_bytes = memory_bytes / disk_count.max(1) as u64;
+        let queue_count = (QueueKind::PRIMARY.len() + self.overflow_writer_count) as u64;
+        self.max_queued_bytes = self.max_queued_bytes.min(disk_bytes / 8 / queue_count);
+        self.row_cache_bytes = self.row_cache_bytes.min(disk_bytes / 64);
+        let volume_count = (disk_bytes / 4 / self.volume_bytes) as usize;
+        self.max_scanned_volume_count = self.max_scanned_volume_count.min(volume_count.max(1));
+        self.max_piece_count =
+            self.max_piece_count.min(memory_bytes / 2 / 5 * 4 / PIECE_MEMORY_BYTES);
+    }
+
     /// Returns the space that puts leave on a file system of `total_bytes`: a tenth, up to
     /// `reserved_bytes`. Images, zero filling and the cleaner each take up to a file of it, so it stays
     /// at three files if `total_bytes` shrinks after the file sizes are chosen, as in a shared pool.

@@ -53,6 +53,10 @@ impl SpanRead {
         !matches!(self.source, ReadSource::UnverifiedDevice)
     }
 
+    pub fn uses_page_cache(&self) -> bool {
+        matches!(self.source, ReadSource::Cache)
+    }
+
     /// Returns the indexes of the chunks that touch the span.
     pub fn get_chunks(&self) -> Range<u32> {
         self.span.start / CHUNK_BYTES as u32..self.span.end.div_ceil(CHUNK_BYTES as u32)
@@ -63,6 +67,13 @@ impl SpanRead {
         (chunks.end as usize * CHUNK_BYTES).min(self.piece.info.length as usize)
             - chunks.start as usize * CHUNK_BYTES
     }
+}
+
+/// Where the chunks that touch a span are, and what they must match.
+pub(crate) struct ChunkPlan {
+    pub checksums: ChunkChecksums,
+    /// Each is an offset in the file and a length.
+    pub ranges: Vec<(u64, usize)>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -126,10 +137,15 @@ pub(crate) async fn open_span(
 ) -> Option<(ChunkChecksums, Vec<FileRange>)> {
     let container = find_container(catalog, read).ok()?;
     let opening = async {
-        match open_container(catalog, &container, &[read]).await? {
-            (file, Some(rows)) => rows.open_span(file, read).await,
-            (file, None) => segment::reader::open_span(file, read).await,
-        }
+        let (file, rows) = open_container(catalog, &container, &[read]).await?;
+        let plan = match rows {
+            Some(rows) => rows.plan_chunks(&*file, read).await?,
+            None => segment::reader::plan_chunks(&*file, read).await?,
+        };
+        let ChunkPlan { checksums, ranges } = plan.ok_or(io::ErrorKind::InvalidData)?;
+        file.load_ranges(&ranges).await?;
+        let build_range = |(offset, length)| FileRange { file: file.clone(), offset, length };
+        Ok((checksums, ranges.into_iter().map(build_range).collect()))
     };
     let result = container.disk.health.limit_read(opening).await;
     let catalog = catalog.lock();
@@ -172,7 +188,7 @@ async fn read_file(
     let container = find_container(catalog, reads[0])?;
     let read = async {
         match open_container(catalog, &container, reads).await? {
-            (file, Some(rows)) => rows.read_chunks(&*file, reads).await,
+            (file, Some(rows)) => rows.read_chunks(&container, &file, reads).await,
             (file, None) => segment::reader::read_chunks(&container, &file, reads).await,
         }
     };

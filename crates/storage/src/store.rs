@@ -1,5 +1,7 @@
 //! The public interface of the piece store.
 
+mod cached_reads;
+
 use std::collections::BTreeMap;
 use std::io;
 use std::ops::Range;
@@ -119,7 +121,7 @@ impl PieceStore {
         while !remaining_indexes.is_empty() {
             let (mut indexes, mut reads) = (Vec::new(), Vec::new());
             for index in remaining_indexes.drain(..) {
-                if let Some(read) = self.locate_fragment(fragments[index])? {
+                if let Some(read) = locate_fragment(&self.catalog.lock(), fragments[index])? {
                     indexes.push(index);
                     reads.push(read);
                 }
@@ -174,7 +176,8 @@ impl PieceStore {
     }
 
     async fn open_fragment(&self, fragment: SlotFragment) -> Result<OpenedFragment, RpcError> {
-        if let Some(read) = self.locate_fragment(fragment)?
+        let read = locate_fragment(&self.catalog.lock(), fragment)?;
+        if let Some(read) = read
             && let Some((checksums, ranges)) = open_span(&self.catalog, &read).await
         {
             let status =
@@ -183,25 +186,6 @@ impl PieceStore {
         }
         let mut results = attach_buffers(self.read_fragments(&[fragment]).await?);
         Ok(results.next().expect("each fragment has a status"))
-    }
-
-    fn locate_fragment(&self, (fragment, slot): SlotFragment) -> Result<Option<SpanRead>> {
-        let Fragment { piece: id, offset, length } = fragment;
-        let catalog = self.catalog.lock();
-        let Some(piece) = catalog.index().get(PartId { piece: id, slot }) else {
-            return Ok(None);
-        };
-        match offset.checked_add(length) {
-            Some(end) if end <= piece.info.length => {
-                Ok(Some(SpanRead::new(&catalog, piece, offset..end))
-                    .filter(|read| read.released.is_empty()))
-            }
-            _ => Err(format_error!(
-                InvalidArgument,
-                "offset {offset} plus length {length} exceeds the length {} of piece {id}",
-                piece.info.length
-            )),
-        }
     }
 
     /// Reads and verifies a whole piece, for repair. The page cache may supply one that is corrupt on
@@ -469,6 +453,25 @@ impl PieceStore {
                 WriteCause::ALL.iter().map(|&cause| disk.get_written_bytes(cause)).sum()
             }),
         }
+    }
+}
+
+/// Returns `None` if the part is absent, or a chunk of the fragment is released.
+fn locate_fragment(catalog: &Catalog, (fragment, slot): SlotFragment) -> Result<Option<SpanRead>> {
+    let Fragment { piece: id, offset, length } = fragment;
+    let Some(piece) = catalog.index().get(PartId { piece: id, slot }) else {
+        return Ok(None);
+    };
+    match offset.checked_add(length) {
+        Some(end) if end <= piece.info.length => {
+            Ok(Some(SpanRead::new(catalog, piece, offset..end))
+                .filter(|read| read.released.is_empty()))
+        }
+        _ => Err(format_error!(
+            InvalidArgument,
+            "offset {offset} plus length {length} exceeds the length {} of piece {id}",
+            piece.info.length
+        )),
     }
 }
 

@@ -20,7 +20,8 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 use self::batch::{Batch, Put, UnfinishedParts};
 use self::pacing::BatchPacer;
-use self::queue::{Job, Queue, QueueKind, select_queue};
+pub(crate) use self::queue::QueueKind;
+use self::queue::{Job, Queue, select_queue};
 use crate::appender::{Appender, Priority, compute_disk_bytes};
 use crate::catalog::SharedCatalog;
 use crate::disk::{Disk, is_out_of_resources, is_out_of_space};
@@ -175,7 +176,8 @@ impl Shared {
             self.queues.lock()[index].release_bytes(batch.count_queued_bytes());
             batch.complete_puts(&self.environment, results);
         };
-        let (answered, results) = self.unfinished_parts.begin_batch(&mut batch);
+        let (answered, results) =
+            self.unfinished_parts.begin_batch(&mut batch, &appender.disk.options);
         if !answered.is_empty() {
             complete_puts(answered, &mut results.into_iter());
         }

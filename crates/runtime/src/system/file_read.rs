@@ -1,16 +1,17 @@
 //! Reads local files: cached data on the calling thread, and other data on the blocking pool.
 
 use std::fs;
-use std::io::{self, IoSliceMut};
+use std::io;
 use std::num::NonZero;
 use std::ops::Range;
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::FileExt;
 use std::sync::{Arc, LazyLock};
 
-use bytes::{Bytes, BytesMut};
+use bytes::Bytes;
 use rustix::buffer::spare_capacity;
-use rustix::fs::{Advice, fadvise};
-use rustix::io::{ReadWriteFlags, retry_on_intr};
+use rustix::fs::{Advice, fadvise, fcntl_get_seals};
+use rustix::io::retry_on_intr;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
 use super::direct_read;
@@ -58,13 +59,21 @@ impl DiskReadLimit {
 pub(super) struct LimitedFile {
     limit: DiskReadLimit,
     residency: PageResidency,
+    /// tmpfs refuses `RWF_NOWAIT`, and has no device for which a read of cached pages could wait.
+    is_on_tmpfs: bool,
 }
 
 impl LimitedFile {
     /// Also disables the readahead of `file`.
     pub(super) fn new(file: &fs::File, limit: DiskReadLimit) -> io::Result<Self> {
         let _ = fadvise(file, 0, None, Advice::Random);
-        Ok(Self { limit, residency: PageResidency::new(file)? })
+        // Only files in memory support seals. Unlike `fstatfs`, the query cannot block.
+        let is_on_tmpfs = fcntl_get_seals(file).is_ok();
+        Ok(Self { limit, residency: PageResidency::new(file)?, is_on_tmpfs })
+    }
+
+    pub(super) fn is_cached(&self, range: (u64, usize)) -> bool {
+        self.residency.is_cached(range)
     }
 }
 
@@ -84,14 +93,12 @@ pub(super) async fn read_ranges(
 ) -> io::Result<Vec<Bytes>> {
     let mut results = Vec::with_capacity(ranges.len());
     if ranges.iter().map(|(_, length)| length).sum::<usize>() <= MAX_INLINE_READ_BYTES {
-        for &(offset, length) in ranges {
-            let mut buffer = BytesMut::zeroed(length);
-            if limit.is_some_and(|limit| !limit.residency.is_cached((offset, length)))
-                || !read_cached_bytes(file, offset, &mut buffer)
-            {
+        for &range in ranges {
+            let mut buffer = Vec::new();
+            if !append_cached(file, limit, range, &mut buffer) {
                 break;
             }
-            results.push(buffer.freeze());
+            results.push(buffer.into());
             tokio::task::consume_budget().await;
         }
     }
@@ -118,7 +125,7 @@ pub(super) async fn load_ranges(
     limit: Option<&LimitedFile>,
     ranges: &[(u64, usize)],
 ) -> io::Result<()> {
-    if limit.is_some_and(|limit| ranges.iter().all(|&range| limit.residency.is_cached(range))) {
+    if limit.is_some_and(|limit| ranges.iter().all(|&range| limit.is_cached(range))) {
         return Ok(());
     }
     let _permit = acquire_permit(limit, ranges).await;
@@ -183,11 +190,28 @@ fn prefetch_ranges(file: &fs::File, ranges: &[(u64, usize)]) {
     }
 }
 
-/// Returns whether all of `buffer` could be filled without waiting for the disk.
-fn read_cached_bytes(file: &fs::File, offset: u64, buffer: &mut [u8]) -> bool {
-    let length = buffer.len();
-    let slices = &mut [IoSliceMut::new(buffer)];
-    rustix::io::preadv2(file, slices, offset, ReadWriteFlags::NOWAIT) == Ok(length)
+/// Returns whether all of the range could be appended to `buffer` without waiting for the disk.
+pub(super) fn append_cached(
+    file: &fs::File,
+    limit: Option<&LimitedFile>,
+    (offset, length): (u64, usize),
+    buffer: &mut Vec<u8>,
+) -> bool {
+    if limit.is_some_and(|limit| !limit.is_cached((offset, length))) {
+        return false;
+    }
+    let flags = if limit.is_some_and(|limit| limit.is_on_tmpfs) { 0 } else { libc::RWF_NOWAIT };
+    buffer.reserve(length);
+    let vector =
+        libc::iovec { iov_base: buffer.spare_capacity_mut().as_mut_ptr().cast(), iov_len: length };
+    // SAFETY: `vector` lies within the spare capacity, and `file` keeps the descriptor open.
+    let byte_count = unsafe { libc::preadv2(file.as_raw_fd(), &vector, 1, offset as i64, flags) };
+    let is_complete = byte_count == length as isize;
+    if is_complete {
+        // SAFETY: The call has initialized these bytes.
+        unsafe { buffer.set_len(buffer.len() + length) };
+    }
+    is_complete
 }
 
 /// `buffer` is empty and has a capacity of at least `length`.
@@ -235,6 +259,18 @@ mod tests {
             tokio::time::timeout(Duration::from_secs(15), run_system_call(|| Ok(()))).await
         });
         result.unwrap().expect("a thread is free").unwrap();
+    }
+
+    #[test]
+    fn a_cached_read_of_a_file_in_memory_appends_all_of_its_range_or_nothing() {
+        let flags = rustix::fs::MemfdFlags::CLOEXEC;
+        let file = fs::File::from(rustix::fs::memfd_create("volume", flags).unwrap());
+        file.write_all_at(b"abcdef", 0).unwrap();
+        let (limit, mut buffer) =
+            (LimitedFile::new(&file, DiskReadLimit::new(1)).unwrap(), vec![b'x']);
+        let results = [(1, 2), (4, 3), (1 << 20, 1), (5, 1)]
+            .map(|range| append_cached(&file, Some(&limit), range, &mut buffer));
+        assert_eq!((results, &buffer[..]), ([true, false, false, true], &b"xbcf"[..]));
     }
 
     #[tokio::test]

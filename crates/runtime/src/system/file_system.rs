@@ -180,6 +180,16 @@ impl File for LocalFile {
         file_read::load_ranges(&self.file, self.read_limit.get(), ranges).await
     }
 
+    fn is_cached(&self, offset: u64, length: usize) -> bool {
+        !self.is_uncached
+            && self.read_limit.get().is_some_and(|limit| limit.is_cached((offset, length)))
+    }
+
+    fn append_cached(&self, offset: u64, length: usize, buffer: &mut Vec<u8>) -> bool {
+        let limit = self.read_limit.get().filter(|_| !self.is_uncached);
+        limit.is_some() && file_read::append_cached(&self.file, limit, (offset, length), buffer)
+    }
+
     fn set_read_limit(&self, limit: &DiskReadLimit) -> io::Result<()> {
         let limited_file = LimitedFile::new(&self.file, limit.clone())?;
         self.read_limit.get_or_init(|| limited_file);

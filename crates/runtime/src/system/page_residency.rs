@@ -10,6 +10,7 @@ use rustix::param::page_size;
 
 /// Ranges beyond this offset count as not cached. Files with a read limit are shorter.
 const MAPPED_BYTES: usize = 256 << 20;
+const PAGES_PER_QUERY: usize = 256;
 
 /// Owns an inaccessible mapping of the file, which takes no memory.
 pub(super) struct PageResidency {
@@ -30,12 +31,14 @@ impl PageResidency {
         if end > MAPPED_BYTES {
             return false;
         }
-        let mut states = vec![0_u8; (end - start).div_ceil(page_size())];
-        // SAFETY: The range lies within the mapping, and `states` has one byte for each of its pages.
-        let result = unsafe {
-            libc::mincore((self.address + start) as *mut _, end - start, states.as_mut_ptr())
-        };
-        result == 0 && states.iter().all(|state| state & 1 != 0)
+        let mut states = [0_u8; PAGES_PER_QUERY];
+        (start..end).step_by(PAGES_PER_QUERY * page_size()).all(|start| {
+            let length = (end - start).min(PAGES_PER_QUERY * page_size());
+            let address = (self.address + start) as *mut _;
+            // SAFETY: The range lies within the mapping, and `states` has one byte for each of its pages.
+            let result = unsafe { libc::mincore(address, length, states.as_mut_ptr()) };
+            result == 0 && states[..length.div_ceil(page_size())].iter().all(|state| state & 1 != 0)
+        })
     }
 }
 

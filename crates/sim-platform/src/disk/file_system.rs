@@ -14,6 +14,9 @@ use piecelog_runtime::{DiskSpace, File, FileMetadata, FileSystem, OpenMode};
 use super::inode::Inode;
 use super::{DirectoryChange, DirectoryFault, Disk, SharedInode, State};
 
+/// The probability that a range of a healthy file is in the page cache.
+const CACHE_HIT_RATE: f64 = 0.75;
+
 impl Disk {
     /// Counts an operation and waits for its latency.
     async fn delay_operation(&self) {
@@ -244,6 +247,24 @@ impl File for OpenFile {
             Bytes::from(data)
         };
         Ok(ranges.iter().map(read_range).collect())
+    }
+
+    fn is_cached(&self, offset: u64, length: usize) -> bool {
+        let has_read_errors = self.disk.state.lock().faults.read_error_rate > 0.0;
+        let has_fault = has_read_errors || self.disk.find_directory_fault(&self.path).is_some();
+        let inode = self.inode.lock();
+        !(self.is_uncached || has_fault)
+            && inode.unreadable_offsets.is_empty()
+            && offset as usize + length <= inode.content().len()
+            && self.disk.random.sample_bool(CACHE_HIT_RATE)
+    }
+
+    fn append_cached(&self, offset: u64, length: usize, buffer: &mut Vec<u8>) -> bool {
+        let is_cached = self.is_cached(offset, length);
+        if is_cached {
+            buffer.extend_from_slice(&self.inode.lock().content()[offset as usize..][..length]);
+        }
+        is_cached
     }
 
     async fn write_at(&self, offset: u64, buffers: Vec<Bytes>) -> io::Result<()> {

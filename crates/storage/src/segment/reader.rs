@@ -5,13 +5,12 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use piecelog_proto::checksum::ChunkChecksums;
-use piecelog_runtime::{File, FileRange};
+use piecelog_runtime::File;
 
 use super::record::{decode_checksums, decode_chunks, locate_chunks};
 use crate::VerifiedChunks;
 use crate::catalog::Container;
-use crate::reader::SpanRead;
+use crate::reader::{ChunkPlan, SpanRead};
 
 /// Checksums and data at most this far apart are read with one system call.
 const MAX_GAP_BYTES: usize = 8192;
@@ -23,26 +22,38 @@ pub(crate) async fn read_chunks(
     reads: &[&SpanRead],
 ) -> io::Result<Vec<Option<VerifiedChunks>>> {
     let ranges: Vec<_> = reads.iter().flat_map(|read| list_file_ranges(read)).collect();
-    segment.disk.readahead.record_reads(segment, file, reads);
+    if reads[0].uses_page_cache() {
+        segment.disk.readahead.record_reads(segment, file, &ranges);
+    }
     let mut buffers = file.read_ranges(&ranges).await?.into_iter();
     Ok(reads.iter().map(|read| decode_buffers(read, &mut buffers)).collect())
 }
 
-/// See [`crate::reader::open_span`].
-pub(crate) async fn open_span(
-    file: Arc<dyn File>,
-    read: &SpanRead,
-) -> io::Result<(ChunkChecksums, Vec<FileRange>)> {
-    let SpanRead { piece, span, .. } = read;
-    let ranges = <[_; 2]>::from(locate_chunks(piece.info.length, span))
-        .map(|range| (u64::from(piece.location.offset) + range.start as u64, range.len()));
-    file.load_ranges(&ranges).await?;
-    let [(checksum_offset, checksum_length), (offset, length)] = ranges;
-    let checksums = file.read_at(checksum_offset, checksum_length).await?;
-    if checksums.len() != checksum_length {
-        return Err(io::ErrorKind::UnexpectedEof.into());
+/// Returns `None` if the file was truncated.
+pub(crate) async fn plan_chunks(file: &dyn File, read: &SpanRead) -> io::Result<Option<ChunkPlan>> {
+    let [(offset, length), data_range] = locate_span(read);
+    let checksums = file.read_at(offset, length).await?;
+    Ok((checksums.len() == length).then(|| build_plan(read, &checksums, data_range)))
+}
+
+/// Like [`plan_chunks`], if the checksums are in the page cache.
+pub(crate) fn plan_cached_chunks(file: &dyn File, read: &SpanRead) -> Option<ChunkPlan> {
+    let ([(offset, length), data_range], mut checksums) = (locate_span(read), Vec::new());
+    file.append_cached(offset, length, &mut checksums)
+        .then(|| build_plan(read, &checksums, data_range))
+}
+
+/// Returns the file ranges of the checksums and of the data.
+fn locate_span(SpanRead { piece, span, .. }: &SpanRead) -> [(u64, usize); 2] {
+    <[_; 2]>::from(locate_chunks(piece.info.length, span))
+        .map(|range| (u64::from(piece.location.offset) + range.start as u64, range.len()))
+}
+
+fn build_plan(read: &SpanRead, checksums: &[u8], data_range: (u64, usize)) -> ChunkPlan {
+    ChunkPlan {
+        checksums: decode_checksums(read.piece.info.id, checksums),
+        ranges: vec![data_range],
     }
-    Ok((decode_checksums(piece.info.id, &checksums), vec![FileRange { file, offset, length }]))
 }
 
 /// Returns the record's ranges of checksums and data, and whether one read covers both.

@@ -5,33 +5,79 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::{Bytes, BytesMut};
-use piecelog_proto::checksum::{CHUNK_BYTES, ChunkChecksums, compute_checksum};
-use piecelog_runtime::{File, FileRange};
+use parking_lot::Mutex;
+use piecelog_proto::checksum::{CHUNK_BYTES, compute_checksum};
+use piecelog_runtime::File;
 
 use super::format::{BLOCK_BYTES, BlockIndex, Row, decode_rows, get_block_offset, list_extents};
 use super::layout::Layout;
 use crate::VerifiedChunks;
-use crate::reader::SpanRead;
+use crate::catalog::Container;
+use crate::fifo_cache::FifoCache;
+use crate::index::ContainerId;
+use crate::reader::{ChunkPlan, SpanRead};
 
-/// For each read, the blocks and the byte ranges within them that hold its rows.
-pub(crate) struct RowLocations(Vec<Vec<(BlockIndex, Range<usize>)>>);
+/// The blocks, and the byte ranges within them, that hold the rows of one read.
+pub(crate) struct RowLocation(Vec<(BlockIndex, Range<usize>)>);
+
+impl RowLocation {
+    pub fn new(layout: &Layout, read: &SpanRead) -> Self {
+        Self(layout.locate_rows(&read.piece, read.get_chunks()))
+    }
+}
+
+/// Blocks of rows. An entry is never stale, because the rows of a container do not change: sealing
+/// writes them to other blocks, under another container ID.
+pub(crate) struct RowCache(Mutex<FifoCache<(ContainerId, BlockIndex), Vec<u8>>>);
+
+impl RowCache {
+    pub fn new(max_bytes: u64) -> Self {
+        Self(Mutex::new(FifoCache::new(max_bytes as usize / BLOCK_BYTES)))
+    }
+
+    /// Like [`RowLocations::plan_chunks`], if the rows are in this cache or in the page cache.
+    pub fn plan_chunks(
+        &self,
+        file: &dyn File,
+        read: &SpanRead,
+        location: &RowLocation,
+    ) -> Option<ChunkPlan> {
+        let mut bytes = Vec::new();
+        for (block, range) in &location.0 {
+            let key = (read.piece.location.container, *block);
+            if let Some(content) = self.0.lock().get(key) {
+                bytes.extend_from_slice(&content[range.clone()]);
+                continue;
+            }
+            let mut content = Vec::new();
+            file.append_cached(get_block_offset(*block), BLOCK_BYTES, &mut content).then_some(())?;
+            bytes.extend_from_slice(&content[range.clone()]);
+            self.0.lock().insert(key, content);
+        }
+        build_plan(read, &decode_rows(&read.piece.info, read.get_chunks().start, &bytes))
+    }
+}
+
+/// One for each read.
+pub(crate) struct RowLocations(Vec<RowLocation>);
 
 impl RowLocations {
     pub fn new(layout: &Layout, reads: &[&SpanRead]) -> Self {
-        Self(reads.iter().map(|read| layout.locate_rows(&read.piece, read.get_chunks())).collect())
+        Self(reads.iter().map(|read| RowLocation::new(layout, read)).collect())
     }
 
     async fn read_rows(&self, file: &dyn File, reads: &[&SpanRead]) -> io::Result<Vec<Vec<Row>>> {
-        let mut blocks = Vec::from_iter(self.0.iter().flatten().map(|(block, _)| *block));
+        let mut blocks =
+            Vec::from_iter(self.0.iter().flat_map(|location| &location.0).map(|(block, _)| *block));
         blocks.sort_unstable();
         blocks.dedup();
         let ranges =
             Vec::from_iter(blocks.iter().map(|&block| (get_block_offset(block), BLOCK_BYTES)));
         let buffers = file.read_ranges(&ranges).await?;
         let mut row_lists = Vec::new();
-        for (read, locations) in reads.iter().zip(&self.0) {
+        for (read, location) in reads.iter().zip(&self.0) {
             let mut bytes = Vec::new();
-            for (block, range) in locations {
+            for (block, range) in &location.0 {
                 let buffer = &buffers[blocks.partition_point(|other| other < block)];
                 bytes.extend_from_slice(
                     buffer.get(range.clone()).ok_or(io::ErrorKind::UnexpectedEof)?,
@@ -51,13 +97,17 @@ impl RowLocations {
     /// Returns `None` for each read that fails verification.
     pub async fn read_chunks(
         &self,
-        file: &dyn File,
+        volume: &Container,
+        file: &Arc<dyn File>,
         reads: &[&SpanRead],
     ) -> io::Result<Vec<Option<VerifiedChunks>>> {
-        let row_lists = self.read_rows(file, reads).await?;
+        let row_lists = self.read_rows(&**file, reads).await?;
         let ranges =
             reads.iter().zip(&row_lists).flat_map(|(read, rows)| list_file_ranges(read, rows));
         let ranges = Vec::from_iter(ranges);
+        if reads[0].uses_page_cache() {
+            volume.disk.readahead.record_reads(volume, file, &ranges);
+        }
         let mut buffers = file.read_ranges(&ranges).await?.into_iter();
         Ok(reads
             .iter()
@@ -66,24 +116,21 @@ impl RowLocations {
             .collect())
     }
 
-    /// See [`crate::reader::open_span`].
-    pub async fn open_span(
+    /// Plans the only read.
+    pub async fn plan_chunks(
         &self,
-        file: Arc<dyn File>,
+        file: &dyn File,
         read: &SpanRead,
-    ) -> io::Result<(ChunkChecksums, Vec<FileRange>)> {
-        let rows = self.read_rows(&*file, &[read]).await?.remove(0);
-        let ranges = Vec::from_iter(list_file_ranges(read, &rows));
-        if ranges.iter().map(|range| range.1).sum::<usize>() != read.count_chunk_bytes() {
-            return Err(io::ErrorKind::InvalidData.into());
-        }
-        file.load_ranges(&ranges).await?;
-        let build_range = |(offset, length)| FileRange { file: file.clone(), offset, length };
-        Ok((
-            rows.iter().map(|row| row.checksum).collect(),
-            ranges.into_iter().map(build_range).collect(),
-        ))
+    ) -> io::Result<Option<ChunkPlan>> {
+        Ok(build_plan(read, &self.read_rows(file, &[read]).await?[0]))
     }
+}
+
+/// Returns `None` if a row names no block.
+fn build_plan(read: &SpanRead, rows: &[Row]) -> Option<ChunkPlan> {
+    let ranges = Vec::from_iter(list_file_ranges(read, rows));
+    (ranges.iter().map(|range| range.1).sum::<usize>() == read.count_chunk_bytes())
+        .then(|| ChunkPlan { checksums: rows.iter().map(|row| row.checksum).collect(), ranges })
 }
 
 fn list_file_ranges(read: &SpanRead, rows: &[Row]) -> impl Iterator<Item = (u64, usize)> {

@@ -195,6 +195,8 @@ impl VolumeLoader {
         let is_open = self.volume.superblock.is_open;
         if is_open {
             content.has_failed = !self.load_rows().await?;
+            let disk = self.volume.disk.clone();
+            let _permit = disk.scan_permits.acquire().await;
             self.scan_batches(&mut content).await?;
         }
         content.has_failed |= self.source.has_unreadable_blocks();

@@ -14,6 +14,7 @@ use rustc_hash::FxHashMap;
 use tokio::time::Instant;
 
 use super::Completion;
+use crate::StoreOptions;
 use crate::appender::{Appender, Destination, Integrity};
 use crate::catalog::{Catalog, SharedCatalog};
 use crate::piece::{PartId, Piece, PieceInfo, PutCause};
@@ -107,7 +108,11 @@ impl UnfinishedParts {
 
     /// Registers the puts of `batch` that must be written. It removes the others, and returns them
     /// with their results.
-    pub fn begin_batch(&self, batch: &mut Batch) -> (Batch, Vec<PutResult>) {
+    pub fn begin_batch(
+        &self,
+        batch: &mut Batch,
+        options: &StoreOptions,
+    ) -> (Batch, Vec<PutResult>) {
         let mut checks = Vec::with_capacity(batch.pieces.len());
         {
             let catalog = self.catalog.lock();
@@ -116,6 +121,10 @@ impl UnfinishedParts {
                 let id = piece.get_part_id();
                 let check =
                     check_put(&catalog, piece, put.cause, parts.get(&id).map(|part| part.0));
+                let check = match check {
+                    Ok(true) => check_index_size(&catalog, put.cause, options).map(|()| true),
+                    check => check,
+                };
                 if check == Ok(true) {
                     parts.entry(id).or_insert_with(|| (piece.compute_info(), 0)).1 += 1;
                 }
@@ -176,6 +185,19 @@ impl UnfinishedParts {
             }
         }
     }
+}
+
+fn check_index_size(catalog: &Catalog, cause: PutCause, options: &StoreOptions) -> PutResult {
+    let (count, max_count) = (catalog.piece_count, options.max_piece_count);
+    let reserve_count = if cause == PutCause::Upload { 0 } else { max_count / 4 };
+    if count >= max_count.saturating_add(reserve_count) {
+        return Err(format_error!(
+            NoSpace,
+            "the storage node has {count} pieces, and its limits.memory allows {max_count}"
+        )
+        .into());
+    }
+    Ok(())
 }
 
 /// Returns false if the part is already stored intact. `unfinished_info` describes another put of it.

@@ -31,7 +31,7 @@ pub(super) enum Job {
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum QueueKind {
+pub(crate) enum QueueKind {
     SmallPieces,
     MediumPieces,
     LargePieces,

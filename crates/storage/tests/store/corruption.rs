@@ -144,6 +144,10 @@ fn a_corrupt_piece_stays_listed_until_it_is_replaced() {
                 [FragmentStatus::Corrupt, FragmentStatus::Found { .. }]
             ));
             assert_eq!(buffers, [fixture.expected[&0].data.slice(5000..5010)]);
+            for min_length in [1, u32::MAX].repeat(10) {
+                let results = fixture.store.open_cached_fragments(&fragments, min_length).await;
+                assert!(results[0].is_none(), "a corrupt chunk was served from the cache");
+            }
 
             fixture.restart_process().await;
             wait_for_cleaner().await;

@@ -3,10 +3,11 @@
 use std::sync::Arc;
 
 use futures::future::join_all;
-use piecelog_proto::checksum::compute_checksum;
+use piecelog_proto::checksum::{CHUNK_BYTES, compute_checksum, verify_chunks};
 use piecelog_proto::limits::MAX_PIECE_BYTES;
 use piecelog_proto::storage::{Fragment, FragmentStatus};
 use piecelog_proto::{ErrorKind, RpcError, StorageGroupId};
+use piecelog_runtime::DataSource;
 use piecelog_sim_platform::DirectoryFault;
 use piecelog_storage::{PieceError, PieceStore, PutCause, StoreOptions};
 use tokio::sync::oneshot;
@@ -35,6 +36,74 @@ fn fragments_match_the_written_bytes() {
             buffers.push(data);
         }
         assert!(fixture.store.read_fragments(&fragments).await.unwrap() == (statuses, buffers));
+    });
+}
+
+/// Every round deletes half of the pieces and releases chunks, so that their blocks are reused.
+#[test]
+fn cached_fragments_match_the_written_bytes_while_volumes_are_reused() {
+    for (seed, setup) in (0..).zip(Setup::list_formats()) {
+        setup.run(seed, async |mut fixture| {
+            let (random, mut cached_counts) = (fixture.simulation.random.clone(), [0, 0]);
+            for first_number in (0..2000).step_by(100) {
+                assert_eq!(fixture.put_pieces(first_number..first_number + 100).await, []);
+                fixture.delete_pieces(|_| random.sample_bool(0.5));
+                let numbers = Vec::from_iter(fixture.expected.keys().copied().step_by(5));
+                numbers.into_iter().for_each(|number| fixture.release_chunks(number, 1..2));
+                for piece in fixture.expected.values() {
+                    let start = random.sample_range(0..piece.data.len());
+                    let span = start..random.sample_range(start..piece.data.len()) + 1;
+                    let (offset, length) = (start as u32, span.len() as u32);
+                    let fragments = [(Fragment { piece: piece.id, offset, length }, None)];
+                    // This also opens the file.
+                    let (statuses, _) = fixture.store.read_fragments(&fragments).await.unwrap();
+                    let mut results = fixture.store.open_cached_fragments(&fragments, 6000).await;
+                    let Some((status, sources)) = results.remove(0) else { continue };
+                    assert_ne!(statuses[0], FragmentStatus::NotFound, "piece {}", piece.id);
+                    let data = read_sources(sources).await;
+                    if let FragmentStatus::Unverified { checksums, .. } = status {
+                        assert!(verify_chunks(&data, &checksums));
+                        assert!(data[start % CHUNK_BYTES..][..span.len()] == piece.data[span]);
+                        cached_counts[0] += 1;
+                    } else {
+                        assert!(status == statuses[0] && data == piece.data[span]);
+                        cached_counts[1] += 1;
+                    }
+                }
+            }
+            assert!(cached_counts.iter().all(|&count| count > 50), "{cached_counts:?}");
+        });
+    }
+}
+
+async fn read_sources(sources: Vec<DataSource>) -> Vec<u8> {
+    let mut data = Vec::new();
+    for source in sources {
+        data.extend(match source {
+            DataSource::Memory(buffer) => buffer,
+            DataSource::File(range) => {
+                range.file.read_at(range.offset, range.length).await.unwrap()
+            }
+        });
+    }
+    data
+}
+
+#[test]
+fn a_full_index_refuses_uploads_before_repair() {
+    let mut setup = Setup::default();
+    setup.options.max_piece_count = 8;
+    setup.run(1, async |mut fixture| {
+        assert_eq!(fixture.put_pieces(0..8).await, []);
+        assert_eq!(get_error_kind(fixture.put_piece(build_piece(8)).await), ErrorKind::NoSpace);
+        assert_eq!(fixture.put_piece(build_piece(0)).await, Ok(()));
+        for number in 8..11 {
+            fixture.store.submit_put(build_piece(number), PutCause::Repair, drop);
+            fixture.store.flush().await;
+        }
+        assert_eq!(fixture.store.get_statistics().piece_count, 10);
+        fixture.delete_pieces(|number| number < 3);
+        assert_eq!(fixture.put_piece(build_piece(11)).await, Ok(()));
     });
 }
 

@@ -16,6 +16,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use super::directories::{check_configured_directory, parse_directory};
 use crate::arguments::GlobalOptions;
 use crate::exit_code::UsageError;
+use crate::memory_limit::read_memory_limit;
 use crate::process::{listen_for_termination, log_reload};
 
 const NEW_CLUSTER_VARIABLE: &str = "PIECELOG_NODE_NEW_CLUSTER";
@@ -88,6 +89,7 @@ impl RunCommand {
         let mut options = NodeOptions {
             is_new_cluster: self.new_cluster,
             machine_id: read_machine_id(),
+            available_memory_bytes: read_memory_limit(Path::new("/")),
             ..NodeOptions::default()
         };
         if let Some(limit) = getrlimit(Resource::Nofile).current {
