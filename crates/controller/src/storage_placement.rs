@@ -88,7 +88,9 @@ pub fn plan_storage_commands(
     replicated.create_replicated_groups();
     replicated.rebalance_groups();
 
-    Balancer::new(&map, &domains, &mut plan).balance_nodes();
+    if !plan.space.is_settling() {
+        Balancer::new(&map, &domains, &mut plan).balance_nodes();
+    }
     if plan.commands.is_empty() {
         Balancer::new(&map, &domains, &mut plan).replace_blocked_members();
     }

@@ -30,6 +30,9 @@ pub struct NodeUsage {
     /// The size of each of the node's slots over about 20 s, which the root leader computes.
     #[serde(skip)]
     pub average_slot_bytes: BTreeMap<StorageGroupId, f64>,
+    /// Whether the root leader has moved slots so recently that the averages do not show the effect.
+    #[serde(skip)]
+    pub are_averages_settling: bool,
 }
 
 impl NodeUsage {

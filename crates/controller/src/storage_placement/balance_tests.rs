@@ -251,6 +251,30 @@ fn under_overwrites_only_a_lasting_difference_moves_data() {
     assert!(matches!(report_count, Some(5..=30)), "{report_count:?}");
 }
 
+#[test]
+fn under_overwrites_moves_come_in_rounds() {
+    let mut model = Model::new(Redundancy::Replicated, 100, &[1; 6]);
+    model.fill_disks(50, 10);
+    model.turnover = 0.3;
+    let (mut sizes, start_time, mut move_seconds) =
+        (SlotSizes::default(), Instant::now(), Vec::new());
+    for seconds in 0..120 {
+        // The busy groups change faster than any move can follow.
+        model.slot_bytes.values_mut().for_each(|byte_count| *byte_count *= 0.7);
+        model.write_data(0.15, seconds / 5..seconds / 5 + 1);
+        let mut usage = model.get_usage();
+        sizes.annotate_usage(&model.map, &mut usage, start_time + Duration::from_secs(seconds));
+        let mut commands = plan_storage_commands(&model.map, &BTreeSet::new(), &usage);
+        commands.retain(|command| matches!(command, StorageCommand::ReplaceMember { .. }));
+        move_seconds.extend((!commands.is_empty()).then_some(seconds));
+        apply_storage_commands(&mut model.map, &commands);
+        model.map.storage_groups.values_mut().for_each(|group| group.previous.clear());
+    }
+    let rounds = Vec::from_iter(move_seconds.chunk_by(|earlier, later| later - earlier < 12));
+    let is_short = |round: &&[u64]| round[round.len() - 1] - round[0] <= 3;
+    assert!(rounds.len() > 1 && rounds.iter().all(is_short), "{rounds:?}");
+}
+
 /// `metadata_takes_little_of_a_small_store` limits the overhead of pieces in volumes to this quarter.
 #[test]
 fn a_store_that_overhead_fills_is_balanced() {

@@ -164,6 +164,11 @@ impl<'a> Space<'a> {
         self.turnover > MAX_STEADY_TURNOVER
     }
 
+    /// Returns whether the steady sizes lag behind the last moves.
+    pub fn is_settling(&self) -> bool {
+        self.is_fluctuating() && self.nodes.values().any(|node| node.usage.are_averages_settling)
+    }
+
     /// Like [`Self::get_member_bytes`], without the fluctuations that overwrites cause.
     pub fn get_steady_bytes(&self, group: StorageGroupId, member: NodeId) -> f64 {
         let node = self.nodes.get(&member).filter(|_| self.is_fluctuating());
