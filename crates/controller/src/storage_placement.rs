@@ -315,6 +315,12 @@ impl<'a, 'b> Planner<'a, 'b> {
         self.plan.replace_member(id, group, old_member, new_member);
     }
 
+    /// Returns the node that has taken the name of `member`, as after a wipe of its disks.
+    fn find_successor(&self, member: NodeId) -> Option<NodeId> {
+        let name = &self.map.nodes.get(&member).filter(|info| info.state.is_lost())?.name;
+        list_active_nodes(self.map).find(|node| self.map.nodes[node].name == *name)
+    }
+
     fn choose_replacement(
         &self,
         id: StorageGroupId,
@@ -347,7 +353,11 @@ impl<'a, 'b> Planner<'a, 'b> {
                 .or_else(|| list_nodes(usize::MAX).min_by_key(predict_utilization))
         };
         match reason {
-            Reason::Departure => find_best_node(),
+            // Otherwise other nodes would rebuild the slot, and the balance would then move it here.
+            Reason::Departure => (self.find_successor(old_member))
+                .filter(|&node| !space.nodes.contains_key(&node) || space.has_space(id, node))
+                .filter(|&successor| list_nodes(usize::MAX).any(|node| node == successor))
+                .or_else(find_best_node),
             Reason::SharedDomain => find_best_node().filter(|&node| space.has_space(id, node)),
             _ if !space.may_lose_slot(id, old_member) => None,
             Reason::Subset => list_nodes(0).find(keeps_balance),

@@ -3,6 +3,7 @@
 mod epoch;
 mod log_groups;
 mod node_state;
+mod packing;
 mod splits;
 mod storage_group;
 mod update;

@@ -17,6 +17,7 @@ define_methods! {
     810, Reader: VerifyParts => Vec<(CopyStatus, ChunkRanges)>;
     811, Reader: RestoreChunks => ();
     812, Node: OfferPieces => Vec<bool>;
+    820, Node: RebuildShards => StoredParts;
 }
 
 /// Asks a member whether it stores its part of each of `pieces`, which were uploaded to `origin`. It
@@ -28,6 +29,17 @@ pub struct OfferPieces {
     /// The slot of the source's shards, which only the member of that slot can confirm in a coded
     /// group. `None` for copies.
     pub slot: Option<u8>,
+    #[serde(with = "compact")]
+    pub pieces: Vec<PieceId>,
+}
+
+/// Asks a member of a coded group to compute the shard of `slot` for a prefix of `pieces`, which were
+/// uploaded to `origin` and are in `storage_group`. A piece without a part in the response proves nothing.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RebuildShards {
+    pub origin: StorageGroupId,
+    pub storage_group: StorageGroupId,
+    pub slot: u8,
     #[serde(with = "compact")]
     pub pieces: Vec<PieceId>,
 }

@@ -102,6 +102,9 @@ pub enum Episode {
     /// Cold files with tags, pins, clones and restores are sealed under transient faults or with full
     /// disks. Their versions, diffs and conditions must not change.
     Sealing,
+    /// A storage node is lost or wiped. Transient faults and restarts strike while it is rebuilt at a
+    /// low repair rate.
+    SlowRebuild,
 }
 
 impl Episode {
@@ -140,6 +143,7 @@ impl Episode {
             Self::GrowthOfSmallStores => script.add_nodes_to_small_stores().await?,
             Self::LogGrowth => script.add_log_groups().await?,
             Self::Sealing => script.seal_cold_files().await?,
+            Self::SlowRebuild => script.rebuild_slowly().await?,
         }
         tracing::info!(episode = ?self, "episode ends");
         Ok(())

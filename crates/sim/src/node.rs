@@ -107,6 +107,15 @@ impl SimulatedNode {
         self.start_process();
     }
 
+    /// Returns the previous rate.
+    pub(crate) fn restart_with_repair_rate(&self, bytes_per_second: u64) -> u64 {
+        self.kill_process();
+        let old_rate = self.options.borrow().storage.repair_bytes_per_second;
+        self.options.borrow_mut().storage.repair_bytes_per_second = bytes_per_second;
+        self.start_process();
+        old_rate
+    }
+
     pub(crate) fn cut_power(&self) {
         self.machine.cut_power();
         self.kill_process();

@@ -15,6 +15,7 @@ use tokio::sync::Notify;
 use super::node::StorageNode;
 use super::piece_repair::Part;
 use super::reclamation::query_piece_states;
+use super::remote_decoding::fetch_rebuilt_shards;
 use super::repair::{Deferral, repair_pieces};
 
 /// Unless the map changes, this limits the retries of deferred pieces to 100 a second.
@@ -82,10 +83,24 @@ impl Backlog {
                 release.await;
                 continue;
             }
-            let result = repair_pieces(&self.node, self.origin, first_source, &[], &batch).await;
+            let result = self.repair_batch(first_source, batch.clone()).await;
             let result = result.map(|deferred| self.update_deferred_pieces(&batch, deferred));
             self.release_pieces(&batch);
             result?;
+        }
+    }
+
+    /// Returns the deferred pieces.
+    async fn repair_batch(
+        &self,
+        first_source: NodeId,
+        mut pieces: Vec<PieceId>,
+    ) -> Result<Vec<(PieceId, Deferral)>, RpcError> {
+        fetch_rebuilt_shards(&self.node, self.origin, self.storage_group, &pieces).await?;
+        self.retain_missing_pieces(&mut pieces).await;
+        match pieces.is_empty() {
+            true => Ok(Vec::new()),
+            false => repair_pieces(&self.node, self.origin, first_source, &[], &pieces).await,
         }
     }
 

@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use piecelog_proto::repair::ListingScope;
 use piecelog_proto::{Epoch, GroupId, NodeId, PieceId, RpcError, StorageGroupId};
 use piecelog_rpc::ClusterRouter;
-use piecelog_runtime::{Environment, Throttle};
+use piecelog_runtime::Environment;
 use piecelog_service::NodeContext;
 use piecelog_service::log_activity::LogActivityWatcher;
 use piecelog_storage::{Piece, PieceInfo, PieceStore, PutCause, StoreDirectory};
@@ -22,6 +22,7 @@ use super::disk_health::PutOutcomes;
 use super::epoch_gate::EpochGate;
 use super::handover::Offers;
 use super::piece_repair::Part;
+use super::repair_throttle::RepairThrottle;
 use super::stored_piece_log::StoredPieceLog;
 use super::synchronizer::Synchronizer;
 
@@ -44,7 +45,7 @@ pub struct StorageNode {
     pub offers: Offers,
     /// One permit per byte that is being read.
     pub read_permits: Semaphore,
-    pub repair_throttle: Throttle,
+    pub repair_throttle: RepairThrottle,
     pub repaired_bytes: AtomicU64,
     pub put_outcomes: Arc<PutOutcomes>,
 }
@@ -70,7 +71,7 @@ impl StorageNode {
             synchronizers: Mutex::default(),
             offers: Offers::default(),
             read_permits: Semaphore::new(options.max_concurrent_read_bytes as usize),
-            repair_throttle: Throttle::new(options.repair_bytes_per_second),
+            repair_throttle: RepairThrottle::new(options.repair_bytes_per_second),
             repaired_bytes: AtomicU64::new(0),
             put_outcomes: Arc::default(),
             options,

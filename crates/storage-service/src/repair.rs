@@ -17,6 +17,7 @@ use super::coverage::Listing;
 use super::decoding::decode_part;
 use super::node::{StorageNode, TRANSFER_TIMEOUT};
 use super::piece_repair::{Answer, Part, PieceRepair, Step};
+use super::repair_throttle::Urgency;
 use super::transfer::fetch_from_holder;
 
 /// What the random read and the index updates of one piece count toward the repair rate.
@@ -49,7 +50,7 @@ pub async fn repair_pieces(
     }
     let group = map.storage_groups.get(&storage_group).ok_or(RpcError::StaleMap)?;
     let target = Part::find_expected(group, node.id).ok_or(RpcError::StaleMap)?;
-    let mut holders = group.list_holders();
+    let (mut holders, urgency) = (group.list_holders(), Urgency::from_group(&map, group, node.id));
     let start_index = holders.iter().position(|&holder| holder == first_source).unwrap_or(0);
     holders.rotate_left(start_index);
     holders.extend(former_members.iter().filter(|&&id| group.find_slot(id).is_none()));
@@ -67,7 +68,7 @@ pub async fn repair_pieces(
             submit_part(node, piece, storage_group, group.current.epoch, PutCause::Repair)
         }));
         let cost_bytes = byte_count + results.len() * PIECE_COST_BYTES;
-        node.repair_throttle.consume_bytes(start_time, cost_bytes).await;
+        node.repair_throttle.consume_bytes(urgency, start_time, cost_bytes).await;
         for result in results {
             wait_for_put(node, result).await?;
         }
@@ -86,7 +87,9 @@ pub async fn repair_pieces(
             continue;
         };
         tracing::warn!(piece = %id, %holder, "moving a corrupt part that cannot be repaired");
-        node.repair_throttle.consume_bytes(start_time, part.data.len() + PIECE_COST_BYTES).await;
+        node.repair_throttle
+            .consume_bytes(urgency, start_time, part.data.len() + PIECE_COST_BYTES)
+            .await;
         wait_for_put(node, submit_part(node, part, storage_group, epoch, PutCause::CorruptPart))
             .await?;
     }
@@ -107,7 +110,7 @@ async fn fetch_corrupt_part(
     results.into_iter().flatten().find(|part| target == part.shard.into())
 }
 
-fn submit_part(
+pub fn submit_part(
     node: &StorageNode,
     part: Piece,
     storage_group: StorageGroupId,
@@ -121,7 +124,7 @@ fn submit_part(
 }
 
 /// Fails if the put may be queued for a disk that hangs, so that its repetition takes another disk.
-async fn wait_for_put(
+pub async fn wait_for_put(
     node: &StorageNode,
     mut completion: oneshot::Receiver<Result<(), RpcError>>,
 ) -> Result<(), RpcError> {
@@ -149,6 +152,31 @@ pub async fn recover_copy(
     batch.recover_part(node).await
 }
 
+/// Returns the shards of `slot` of those `pieces` that the holders of the other slots can supply,
+/// without storing them. `group` is coded, and has them all.
+pub async fn recover_shards(
+    node: &StorageNode,
+    map: &ClusterMap,
+    origin: StorageGroupId,
+    group: &StorageGroup,
+    slot: u8,
+    pieces: &[PieceId],
+) -> Vec<Piece> {
+    let mut holders = group.list_holders();
+    let own_index = holders.iter().position(|&holder| holder == node.id).unwrap_or(0);
+    holders.rotate_left(own_index);
+    let target = Part::Shard { slot, data_count: group.scheme.data_count };
+    let mut batch = Batch::new(map, node.id, origin, group, target, &holders, pieces);
+    for holder in group.list_slot_holders(slot.into()) {
+        batch.pending.values_mut().for_each(|piece| piece.repair.postpone_holder(holder));
+    }
+    while !batch.pending.is_empty() {
+        let byte_count = batch.run_round(node).await;
+        node.repaired_bytes.fetch_add(byte_count as u64, Relaxed);
+    }
+    batch.recovered
+}
+
 /// Replaces the node's part if it has released some of `live_chunks`, and other holders have them.
 /// The new part has every chunk of the old one, so a wrong request loses nothing.
 pub async fn restore_chunks(
@@ -166,11 +194,13 @@ pub async fn restore_chunks(
     let group = (map.storage_groups.get(&storage_group))
         .filter(|group| Part::find_expected(group, node.id) == Some(target))
         .ok_or(RpcError::StaleMap)?;
-    let holders = group.list_holders();
+    let (holders, urgency) = (group.list_holders(), Urgency::from_group(&map, group, node.id));
     let batch =
         Batch { live_chunks, ..Batch::new(&map, node.id, origin, group, target, &holders, &[id]) };
     let Some(source) = batch.recover_part(node).await else { return Ok(()) };
-    node.repair_throttle.consume_bytes(start_time, source.data.len() + PIECE_COST_BYTES).await;
+    node.repair_throttle
+        .consume_bytes(urgency, start_time, source.data.len() + PIECE_COST_BYTES)
+        .await;
     let part = merge_parts(old_part, &source);
     wait_for_put(
         node,

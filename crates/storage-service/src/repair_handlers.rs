@@ -15,12 +15,14 @@ use super::absent_disks::declare_disks_lost;
 use super::handlers::add_payload_handler;
 use super::handover::receive_offer;
 use super::node::StorageNode;
+use super::remote_decoding::serve_rebuilt_shards;
 use super::repair::restore_chunks;
 use super::transfer::serve_stored_parts;
 use super::verification::verify_parts;
 
 pub fn register_handlers(node: &Arc<StorageNode>, router: &mut Router) {
     add_payload_handler(router, node, serve_stored_parts);
+    add_payload_handler(router, node, serve_rebuilt_shards);
     router.add_async_handler(node, async |node, DeclareDisksLost {}| {
         Ok(declare_disks_lost(&node).await)
     });

@@ -8,7 +8,7 @@ use futures::future::join_all;
 use piecelog_proto::checksum::CHUNK_BYTES;
 use piecelog_proto::repair::{FetchStoredParts, MAX_PIECES_PER_READ, StoredPart, StoredParts};
 use piecelog_proto::shard::ChunkRanges;
-use piecelog_proto::{NodeId, PieceId, RpcError, StorageGroupId};
+use piecelog_proto::{NodeId, PieceId, Request, RpcError, StorageGroupId};
 use piecelog_rpc::Payload;
 use piecelog_storage::{Piece, PieceError};
 use tokio::sync::SemaphorePermit;
@@ -42,16 +42,27 @@ pub async fn fetch_from_holder(
         let results = read_batch(node, &request).await?;
         return Ok(Transfer { listing, results, byte_count: 0 });
     }
+    call_for_parts(node, holder, storage_group, &request, &request.pieces).await
+}
+
+/// Sends `request`, which asks for `pieces`, to another node.
+pub async fn call_for_parts<R: Request<Response = StoredParts>>(
+    node: &StorageNode,
+    holder: NodeId,
+    storage_group: StorageGroupId,
+    request: &R,
+    pieces: &[PieceId],
+) -> Result<Transfer, RpcError> {
     let (router, deadline) = (&node.cluster_router, Instant::now() + TRANSFER_TIMEOUT);
     let endpoint = router.get_endpoint(holder).ok_or(RpcError::StaleMap)?;
     let (response, mut payload) =
-        router.pool().call_with_payload(&endpoint, &request, Payload::default(), deadline).await?;
+        router.pool().call_with_payload(&endpoint, request, Payload::default(), deadline).await?;
     let byte_count = payload.len();
     let unpack_parts = |(id, parts): (PieceId, Vec<Option<StoredPart>>)| {
         let unpack = |part| unpack_part(id, storage_group, part, &mut payload);
         parts.into_iter().map(unpack).collect()
     };
-    let results = request.pieces.into_iter().zip(response.parts).map(unpack_parts).collect();
+    let results = pieces.iter().copied().zip(response.parts).map(unpack_parts).collect();
     Ok(Transfer { listing: response.scope.into(), results, byte_count })
 }
 
@@ -122,7 +133,7 @@ pub fn check_resources(results: PartResults) -> Result<PartResults, RpcError> {
     }
 }
 
-fn pack_part(part: Piece, payload: &mut Vec<Bytes>) -> StoredPart {
+pub fn pack_part(part: Piece, payload: &mut Vec<Bytes>) -> StoredPart {
     let Piece { checksums, data, shard, stripe_checksums, released, .. } = part;
     payload.extend(list_stored_spans(data.len(), &released).map(|span| data.slice(span)));
     StoredPart { length: data.len() as u32, checksums, shard, stripe_checksums, released }

@@ -12,6 +12,7 @@ use tokio::time::Instant;
 
 use super::node::StorageNode;
 use super::repair::PIECE_COST_BYTES;
+use super::repair_throttle::Urgency;
 use super::transfer::{admit_batch, check_resources};
 
 const MAX_CONCURRENT_PIECE_COUNT: usize = 16;
@@ -37,7 +38,7 @@ pub async fn verify_parts(
     drop(permit);
     if request.is_throttled {
         let byte_count = results.iter().flatten().map(|part| part.data.len() + PIECE_COST_BYTES);
-        node.repair_throttle.consume_bytes(start_time, byte_count.sum()).await;
+        node.repair_throttle.consume_bytes(Urgency::default(), start_time, byte_count.sum()).await;
     }
     // A timeout has no status, so the response ends before it.
     match results.iter().position(|result| *result == Err(PieceError::TimedOut)) {

@@ -34,3 +34,10 @@ each member by the size of its slot. The model ends with 6.0, 2.2, 6.8 and 6.5 p
 No format or message changed. Disks that are overwritten within minutes move more data, and steering starts at 7 points at the latest instead
 of 10. Neither was measured on real processes. A difference that overwrites cause can still exceed 10 points until the averages follow it.
 A new root leader charges the largest slot until a group has been unchanged for 3 s.
+
+## Later: moves that never ended
+
+With 60% of the capacity overwritten in 20 s, 1 of 29 seeds of `growth-under-load` still moved three slots a second for 120 s. Hardly a change completed, and nodes
+stored 30 to 80%. Each move begins an epoch, so the clients fetch the map and choose other groups, which invalidates the averages that caused the move. A split also
+restarted the averages at a momentary size. Moves under fluctuations now come in rounds of 3 s every 15 s, and halves inherit the averages.
+The test is `under_overwrites_moves_come_in_rounds`.

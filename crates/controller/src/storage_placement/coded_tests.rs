@@ -2,7 +2,7 @@
 
 use piecelog_proto::cluster::Redundancy;
 
-use super::creation::CODED_GROUPS_PER_NODE;
+use super::creation::count_groups_per_node;
 use super::tests::{add_node, create_cluster, get_node, settle_map};
 use super::*;
 
@@ -18,6 +18,10 @@ fn list_coded_groups(map: &ClusterMap) -> impl Iterator<Item = &StorageGroup> {
     map.storage_groups.values().filter(|group| group.scheme.is_coded())
 }
 
+fn count_coded_groups_per_node(map: &ClusterMap) -> usize {
+    count_groups_per_node(RedundancyScheme::CODED, map.nodes.len())
+}
+
 fn assert_coded_placement(map: &ClusterMap) {
     for group in list_coded_groups(map) {
         assert!(map.accepts_new_pieces(group), "{group:?}");
@@ -27,8 +31,13 @@ fn assert_coded_placement(map: &ClusterMap) {
     for node in list_active_nodes(map).filter(|&node| map.is_node_up(node)) {
         let coded_count = list_coded_groups(map).filter_map(|group| group.find_slot(node)).count();
         let replicated_count = map.count_groups(node) - coded_count;
-        assert!((6..=7).contains(&coded_count), "node {node} has {coded_count} coded groups");
-        assert!((9..=12).contains(&replicated_count), "node {node} has {replicated_count} others");
+        let [coded, replicated] = [RedundancyScheme::CODED, RedundancyScheme::REPLICATED]
+            .map(|scheme| count_groups_per_node(scheme, map.nodes.len()));
+        assert!(coded_count.abs_diff(coded) <= 1, "node {node} has {coded_count} coded groups");
+        assert!(
+            (replicated - 1..=replicated * 6 / 5).contains(&replicated_count),
+            "node {node} has {replicated_count} others"
+        );
     }
 }
 
@@ -75,7 +84,8 @@ fn nodes_that_join_one_by_one_end_up_spread() {
         let command_count = settle_map(&mut map, &[]);
         if number >= 6 {
             assert_coded_placement(&map);
-            assert!(command_count <= 4 * CODED_GROUPS_PER_NODE, "{command_count} commands");
+            let max_count = 4 * count_coded_groups_per_node(&map);
+            assert!(command_count <= max_count, "{command_count} commands");
         }
     }
 }

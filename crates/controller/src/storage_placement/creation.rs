@@ -12,10 +12,12 @@ use piecelog_proto::{NodeId, StorageGroupId};
 
 use super::Planner;
 
-/// More groups make repair more parallel, and make it likelier that two failures share a group.
-pub const GROUPS_PER_NODE: usize = 10;
+/// The least number of replicated groups per node.
+const MIN_GROUPS_PER_NODE: usize = 10;
 /// Fewer, because the loss of any three members of a coded group loses data.
-pub const CODED_GROUPS_PER_NODE: usize = 6;
+const MIN_CODED_GROUPS_PER_NODE: usize = 6;
+/// This many receivers rebuild 30 TB in two hours. More would only enlarge the map.
+const MAX_GROUPS_PER_NODE: usize = 24;
 /// A node with this multiple of its share joins no new group, which protects a small domain.
 const MAX_OVERLOAD_FACTOR: usize = 2;
 
@@ -24,14 +26,26 @@ const _: () = assert!(CODED.member_count().is_multiple_of(REPLICA_COUNT));
 
 type Triple = [NodeId; REPLICA_COUNT];
 
+/// Each group of a lost node is rebuilt on another node, so more groups shorten a rebuild. They also
+/// make it likelier that failures share a group. See journal/decisions/parallel-rebuild.md.
+pub fn count_groups_per_node(scheme: RedundancyScheme, node_count: usize) -> usize {
+    let min_count = if scheme.is_coded() { MIN_CODED_GROUPS_PER_NODE } else { MIN_GROUPS_PER_NODE };
+    // Up to 18 nodes, the rate at which all nodes together decode is the lower limit.
+    node_count.saturating_sub(12).clamp(min_count, MAX_GROUPS_PER_NODE)
+}
+
 impl Planner<'_, '_> {
+    fn get_groups_per_node(&self) -> usize {
+        count_groups_per_node(self.scheme, self.candidates.iter().len())
+    }
+
     pub(super) fn create_replicated_groups(&mut self) {
         let node_count = self.candidates.iter().len();
         let triple_count =
             node_count * node_count.saturating_sub(1) * node_count.saturating_sub(2) / 6;
-        let group_count = triple_count.min(node_count * GROUPS_PER_NODE / REPLICA_COUNT);
+        let group_count = triple_count.min(node_count * self.get_groups_per_node() / REPLICA_COUNT);
         for _ in self.count_groups()..group_count {
-            let group_limit = MAX_OVERLOAD_FACTOR * GROUPS_PER_NODE;
+            let group_limit = MAX_OVERLOAD_FACTOR * self.get_groups_per_node();
             let Some(members) = self.choose_triple(&[], group_limit) else { return };
             self.add_memberships(&members);
             self.add_group(|storage_group| StorageCommand::CreateGroup { storage_group, members });
@@ -71,9 +85,9 @@ impl Planner<'_, '_> {
     /// Returns 0 if the domains are so uneven that coding would overload the nodes of a small one.
     fn compute_coded_group_count(&self) -> usize {
         let nodes = self.candidates.iter().map(|candidate| candidate.node);
-        let group_count = nodes.len() * CODED_GROUPS_PER_NODE / CODED.member_count();
+        let group_count = nodes.len() * self.get_groups_per_node() / CODED.member_count();
         let slot_count: usize = (self.candidates.domains.list_sizes(nodes))
-            .map(|size| group_count.min(size * MAX_OVERLOAD_FACTOR * CODED_GROUPS_PER_NODE))
+            .map(|size| group_count.min(size * MAX_OVERLOAD_FACTOR * self.get_groups_per_node()))
             .sum();
         let is_enabled = self.map.settings.redundancy == Redundancy::Auto;
         if is_enabled && slot_count >= group_count * CODED.member_count() { group_count } else { 0 }
@@ -87,7 +101,7 @@ impl Planner<'_, '_> {
         while members.len() < CODED.member_count() {
             let id = self.find_unused_group(unused_groups, &members);
             let triple = id.and_then(|id| unused_groups.remove(&id)).or_else(|| {
-                self.choose_triple(&members, MAX_OVERLOAD_FACTOR * CODED_GROUPS_PER_NODE)
+                self.choose_triple(&members, MAX_OVERLOAD_FACTOR * self.get_groups_per_node())
             })?;
             members.extend(triple);
             subsets.push(Subset { id, members: triple });
@@ -101,10 +115,11 @@ impl Planner<'_, '_> {
         unused_groups: &BTreeMap<StorageGroupId, Triple>,
         members: &[NodeId],
     ) -> Option<StorageGroupId> {
-        let best_node = self.candidates.list_eligible(members, CODED_GROUPS_PER_NODE).next()?;
+        let best_node =
+            self.candidates.list_eligible(members, self.get_groups_per_node()).next()?;
         let get_group_count = |&node: &NodeId| {
             let count = self.candidates.get(node)?.group_count;
-            (count < CODED_GROUPS_PER_NODE && self.candidates.may_join(members, node))
+            (count < self.get_groups_per_node() && self.candidates.may_join(members, node))
                 .then_some(count)
         };
         let groups = unused_groups.iter().filter(|(_, triple)| {

@@ -3,7 +3,7 @@
 use piecelog_proto::cluster::{NodeRoles, Redundancy};
 use piecelog_proto::usage::NodeUsage;
 
-use super::creation::GROUPS_PER_NODE;
+use super::creation::count_groups_per_node;
 use super::*;
 use crate::storage_commands::apply_storage_commands;
 
@@ -61,7 +61,8 @@ fn count_groups(map: &ClusterMap, node: NodeId) -> usize {
 fn assert_even_spread(map: &ClusterMap) {
     for &node in map.nodes.keys() {
         let group_count = count_groups(map, node);
-        assert!((9..=11).contains(&group_count), "node {node} has {group_count} groups");
+        let expected = count_groups_per_node(RedundancyScheme::REPLICATED, map.nodes.len());
+        assert!(group_count.abs_diff(expected) <= 1, "node {node} has {group_count} groups");
     }
 }
 
@@ -99,7 +100,7 @@ fn a_thousand_nodes_have_even_counts_and_many_peers() {
         let memberships = map.storage_groups.values().map(|group| &group.current.members);
         let peers: BTreeSet<_> =
             memberships.filter(|members| members.contains(node)).flatten().collect();
-        assert!(peers.len() > 15, "node {node} has only {} peers", peers.len() - 1);
+        assert!(peers.len() > 36, "node {node} has only {} peers", peers.len() - 1);
     }
 }
 
@@ -118,7 +119,7 @@ fn nodes_that_join_rack_by_rack_end_up_spread() {
 fn a_new_node_causes_few_changes() {
     let mut map = create_cluster(100, 10);
     add_node(&mut map, 101, 1);
-    assert!(settle_map(&mut map, &[]) <= GROUPS_PER_NODE);
+    assert!(settle_map(&mut map, &[]) <= count_groups_per_node(RedundancyScheme::REPLICATED, 101));
     assert_even_spread(&map);
 }
 
@@ -155,4 +156,35 @@ fn a_draining_node_also_leaves_groups_whose_change_is_incomplete() {
 fn an_expired_domain_of_two_nodes_is_not_replaced() {
     // The domains have the nodes 1 and 4, 2 and 5, and 3.
     assert_eq!(settle_map(&mut create_cluster(5, 3), &[1, 4]), 0);
+}
+
+#[test]
+fn the_successor_of_a_wiped_node_takes_all_of_its_slots() {
+    let mut map = create_cluster(36, 36);
+    map.settings.redundancy = Redundancy::Auto;
+    settle_map(&mut map, &[]);
+    let group_count = count_groups(&map, NodeId(5));
+    let successor = get_node(&mut map, 5).clone();
+    (get_node(&mut map, 5).state, get_node(&mut map, 5).is_up) = (NodeState::Lost, false);
+    // The successor has not reported its capacity yet.
+    let usage = assume_empty_nodes(&map);
+    map.nodes.insert(NodeId(37), successor);
+    let commands = plan_storage_commands(&map, &BTreeSet::new(), &usage);
+    apply_storage_commands(&mut map, &commands);
+    assert_eq!([commands.len(), count_groups(&map, NodeId(37))], [group_count; 2]);
+    assert_eq!(settle_map(&mut map, &[]), 0);
+}
+
+#[test]
+fn the_map_of_a_thousand_nodes_is_small() {
+    let mut map = ClusterMap::default();
+    // Real node IDs have 53 bits.
+    (1..=1000).for_each(|number| add_node(&mut map, (1 << 52) + number * 7919, number % 25));
+    settle_map(&mut map, &[]);
+    let map = std::sync::Arc::new(map);
+    let message = piecelog_proto::codec::encode(&map.create_update(0).unwrap());
+    println!("{} groups take {} bytes", map.storage_groups.len(), message.len());
+    assert!(message.len() < 450_000, "the map has {} bytes", message.len());
+    let update = piecelog_proto::codec::decode(&message).unwrap();
+    assert!(ClusterMap::default().apply_update(update) == Some(map));
 }

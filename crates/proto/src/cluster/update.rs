@@ -12,7 +12,8 @@ use serde::{Deserialize, Serialize};
 use super::ClusterMap;
 use crate::{NodeId, StorageGroupId};
 
-const MAX_JOURNAL_LENGTH: usize = 1024;
+/// The journal keeps this many changes, or one for every four storage groups if that is more.
+const MIN_JOURNAL_LENGTH: usize = 1024;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 enum MapKey {
@@ -32,19 +33,18 @@ impl MapJournal {
         self.changes.range(self.changes.partition_point(|change| change.0 <= version)..).copied()
     }
 
-    fn push(&mut self, change: (u64, MapKey)) {
-        if self.changes.len() >= MAX_JOURNAL_LENGTH
+    fn drop_old_changes(&mut self, group_count: usize) {
+        while self.changes.len() > MIN_JOURNAL_LENGTH.max(group_count / 4)
             && let Some((version, _)) = self.changes.pop_front()
         {
             self.base_version = version;
         }
-        self.changes.push_back(change);
     }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum MapUpdate {
-    Complete(Arc<ClusterMap>),
+    Complete(#[serde(with = "super::packing")] Arc<ClusterMap>),
     /// A map that has only the nodes and storage groups that its journal names.
     Partial(Box<ClusterMap>),
 }
@@ -56,8 +56,9 @@ impl ClusterMap {
         let nodes = list_changed_keys(&previous.nodes, &self.nodes).map(MapKey::Node);
         let groups = list_changed_keys(&previous.storage_groups, &self.storage_groups);
         for key in nodes.chain(groups.map(MapKey::StorageGroup)) {
-            self.journal.push((self.version, key));
+            self.journal.changes.push_back((self.version, key));
         }
+        self.journal.drop_old_changes(self.storage_groups.len());
     }
 
     /// Advances the version by `count`. The holders of all earlier versions get the complete map.
@@ -96,6 +97,7 @@ impl ClusterMap {
                 (partial.journal.base_version..partial.version).contains(&self.version).then(|| {
                     let mut map = self.clone();
                     map.copy_changes(&partial);
+                    map.journal.drop_old_changes(map.storage_groups.len());
                     Arc::new(map)
                 })
             }
@@ -126,7 +128,7 @@ impl ClusterMap {
                     copy_value(split_groups, &mut self.split_groups, group);
                 }
             }
-            self.journal.push(change);
+            self.journal.changes.push_back(change);
         }
         self.version = *version;
         self.formation_id = *formation_id;

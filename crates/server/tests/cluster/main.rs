@@ -34,6 +34,7 @@ mod partial_recovery;
 mod path_races;
 mod permissions;
 mod raft_files;
+mod rebuild;
 mod recovery;
 mod rename_order;
 mod replaced_files;

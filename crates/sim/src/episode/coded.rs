@@ -98,6 +98,29 @@ impl Script<'_> {
         Ok(())
     }
 
+    pub(super) async fn rebuild_slowly(&self) -> Result<()> {
+        let Self { cluster, inspector, .. } = self;
+        let nodes = self.prepare_storage_nodes().await?;
+        let rate = cluster.random().choose_value(&[8 << 10, 64 << 10]);
+        let old_rates =
+            Vec::from_iter(nodes.iter().map(|node| node.restart_with_repair_rate(rate)));
+        inspector.write_archive().await?;
+        nodes[0].kill_process();
+        nodes[0].machine.disk().restore_files(DiskImage::default());
+        if cluster.random().sample_bool(0.5) {
+            nodes[0].start_process();
+        } else {
+            inspector.change_node(&nodes[0].config.name, NodeChange::DeclareLost).await?;
+        }
+        cluster.inject_transient_faults(2 * FAULT_DURATION).await;
+        inspector.check_readability().await?;
+        for (node, rate) in nodes.iter().zip(old_rates) {
+            node.restart_with_repair_rate(rate);
+            cluster.wait_random_time().await;
+        }
+        Ok(())
+    }
+
     pub(super) async fn lose_two_disks(&self) -> Result<()> {
         let nodes = self.prepare_storage_nodes().await?;
         let clients = &self.cluster.clients;

@@ -1,0 +1,126 @@
+//! Spreads the rebuild of a slot over the other members of its group.
+//!
+//! Decoding one shard takes four others, which would use up the repair rate of the new member. Each
+//! other member instead decodes a part of the pieces, at its own rate, and sends only the result. This
+//! gives no piece up: what does not arrive takes the path of [`crate::repair`], which alone decides I8.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::try_join_all;
+use parking_lot::Mutex;
+use piecelog_proto::repair::{MAX_PIECES_PER_READ, RebuildShards, StoredParts};
+use piecelog_proto::{NodeId, PieceId, RpcError, StorageGroupId};
+use piecelog_storage::PutCause;
+use tokio::time::{Instant, sleep_until, timeout};
+
+use super::handlers::check_limit;
+use super::node::{StorageNode, TRANSFER_TIMEOUT};
+use super::piece_repair::Part;
+use super::repair::{PIECE_COST_BYTES, recover_shards, submit_part, wait_for_put};
+use super::repair_throttle::Urgency;
+use super::transfer::{call_for_parts, pack_part};
+
+/// A member gets this many requests of a batch on average, so that a busy one can take fewer.
+const REQUESTS_PER_MEMBER: usize = 3;
+const MIN_RETRY_INTERVAL: Duration = Duration::from_secs(1);
+
+/// Stores the node's shard of those `pieces` that other members can decode. It does nothing unless a
+/// change is incomplete, and no other holder of the node's slot is up.
+pub async fn fetch_rebuilt_shards(
+    node: &StorageNode,
+    origin: StorageGroupId,
+    storage_group: StorageGroupId,
+    pieces: &[PieceId],
+) -> Result<(), RpcError> {
+    let map = node.cluster_router.get_map();
+    let Some(group) = map.storage_groups.get(&storage_group) else { return Ok(()) };
+    let (Some(target @ Part::Shard { slot, .. }), Some(complete_epoch)) =
+        (Part::find_expected(group, node.id), group.previous.first())
+    else {
+        return Ok(());
+    };
+    let is_source = |other: &NodeId| *other != node.id && map.is_node_up(*other);
+    let decoders = Vec::from_iter(complete_epoch.members.iter().copied().filter(is_source));
+    if decoders.is_empty() || group.list_slot_holders(slot.into()).iter().any(is_source) {
+        return Ok(());
+    }
+    let max_count = pieces.len().div_ceil(REQUESTS_PER_MEMBER * decoders.len());
+    let queue = Mutex::new(VecDeque::from_iter(pieces.iter().copied()));
+    let take_pieces = || {
+        let mut queue = queue.lock();
+        let piece_count = max_count.min(queue.len());
+        (piece_count > 0).then(|| Vec::from_iter(queue.drain(..piece_count)))
+    };
+    let (epoch, urgency) = (group.current.epoch, Urgency::from_group(&map, group, node.id));
+    let run_decoder = async |decoder| {
+        while let Some(pieces) = take_pieces() {
+            let (request, start_time) =
+                (RebuildShards { origin, storage_group, slot, pieces }, Instant::now());
+            let result = call_for_parts(node, decoder, origin, &request, &request.pieces).await;
+            let answer_count = result.as_ref().map_or(0, |transfer| transfer.results.len());
+            queue.lock().extend(&request.pieces[answer_count..]);
+            // Decoding here would take four times the rate, while more urgent work is waiting.
+            if matches!(result, Err(RpcError::Overloaded)) {
+                sleep_until(start_time + MIN_RETRY_INTERVAL).await;
+                continue;
+            }
+            let Some(transfer) = result.ok().filter(|_| answer_count > 0) else { break };
+            let shards = transfer.results.into_iter().flatten().flatten();
+            let puts = Vec::from_iter(shards.map(|shard| {
+                assert_eq!(Part::from(shard.shard), target, "a node stores only its own slot (I8)");
+                submit_part(node, shard, storage_group, epoch, PutCause::Repair)
+            }));
+            let cost_bytes = transfer.byte_count + puts.len() * PIECE_COST_BYTES;
+            node.repair_throttle.consume_bytes(urgency, start_time, cost_bytes).await;
+            for put in puts {
+                wait_for_put(node, put).await?;
+            }
+            node.repaired_bytes.fetch_add(transfer.byte_count as u64, Relaxed);
+        }
+        Ok(())
+    };
+    try_join_all(Vec::from_iter(decoders.into_iter().map(run_decoder))).await.map(drop)
+}
+
+pub async fn serve_rebuilt_shards(
+    node: Arc<StorageNode>,
+    RebuildShards { origin, storage_group, slot, mut pieces }: RebuildShards,
+) -> Result<(StoredParts, Vec<Bytes>), RpcError> {
+    check_limit("piece count", pieces.len(), MAX_PIECES_PER_READ)?;
+    let (map, start_time) = (node.cluster_router.get_map(), Instant::now());
+    let group = (map.storage_groups.get(&storage_group))
+        .filter(|group| group.scheme.is_coded() && usize::from(slot) < group.scheme.member_count())
+        .ok_or(RpcError::StaleMap)?;
+    // Without a shard of its own, the node would fetch as much as the sender.
+    let (mut stored_pieces, mut fetched_bytes, mut piece_count) = (Vec::new(), 0, 0);
+    for &piece in &pieces {
+        if fetched_bytes >= node.options.transfer_batch_bytes {
+            break;
+        }
+        piece_count += 1;
+        if let Some(shard) = node.find_part(piece).and_then(|part| part.shard) {
+            let data_count = usize::from(shard.data_count);
+            fetched_bytes += shard.piece_length as usize / data_count * (data_count - 1);
+            stored_pieces.push(piece);
+        }
+    }
+    pieces.truncate(piece_count);
+
+    // The bytes count before they are fetched, so that no work is done for a sender that has given up.
+    let urgency = Urgency::from_group(&map, group, group.current.members[usize::from(slot)]);
+    let turn = timeout(TRANSFER_TIMEOUT / 2, node.repair_throttle.wait_for_turn(urgency)).await;
+    turn.map_err(|_| RpcError::Overloaded)?.consume_bytes(start_time, fetched_bytes).await;
+
+    let shards = recover_shards(&node, &map, origin, group, slot, &stored_pieces).await;
+    let mut shards = BTreeMap::from_iter(shards.into_iter().map(|shard| (shard.id, shard)));
+    let mut payload = Vec::new();
+    let pack_shard = |piece| {
+        Vec::from_iter(shards.remove(piece).map(|shard| Some(pack_part(shard, &mut payload))))
+    };
+    let parts = pieces.iter().map(pack_shard).collect();
+    Ok((StoredParts { scope: None, parts }, payload))
+}

@@ -1,0 +1,108 @@
+//! Limits the rate of repair, and gives it first to the groups with the least redundancy.
+
+use std::cmp::Reverse;
+use std::collections::BTreeSet;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use piecelog_proto::NodeId;
+use piecelog_proto::cluster::{ClusterMap, StorageGroup, StorageMembership};
+use piecelog_runtime::Throttle;
+use tokio::sync::watch;
+use tokio::time::Instant;
+
+/// The number of parts that a piece lacks. It is 0 for a move or a verification.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Urgency(usize);
+
+impl Urgency {
+    /// Returns the urgency of a piece of `group` whose part `member` lacks.
+    pub fn from_group(map: &ClusterMap, group: &StorageGroup, member: NodeId) -> Self {
+        // The members of the last complete epoch have all pieces, unless they are down.
+        let StorageMembership { members, .. } = group.previous.first().unwrap_or(&group.current);
+        Self(members.iter().filter(|&&node| node == member || !map.is_node_up(node)).count())
+    }
+}
+
+type Waiters = watch::Sender<BTreeSet<(Reverse<Urgency>, u64)>>;
+
+pub struct RepairThrottle {
+    throttle: Throttle,
+    /// Only the first uses `throttle`.
+    waiters: Waiters,
+    next_number: AtomicU64,
+}
+
+/// The right to use the throttle once.
+pub struct Turn<'a> {
+    owner: &'a RepairThrottle,
+    key: (Reverse<Urgency>, u64),
+}
+
+impl RepairThrottle {
+    pub fn new(bytes_per_second: u64) -> Self {
+        let (waiters, next_number) = Default::default();
+        Self { throttle: Throttle::new(bytes_per_second), waiters, next_number }
+    }
+
+    /// Waits for the earlier callers of the same urgency, and for all of a higher one.
+    pub async fn wait_for_turn(&self, urgency: Urgency) -> Turn<'_> {
+        let key = (Reverse(urgency), self.next_number.fetch_add(1, Ordering::Relaxed));
+        self.waiters.send_modify(|waiters| _ = waiters.insert(key));
+        let (turn, mut waiters) = (Turn { owner: self, key }, self.waiters.subscribe());
+        drop(waiters.wait_for(|waiters| waiters.first() == Some(&key)).await);
+        turn
+    }
+
+    /// Waits until work of `byte_count` bytes that began at `start_time` is within the rate.
+    pub async fn consume_bytes(&self, urgency: Urgency, start_time: Instant, byte_count: usize) {
+        self.wait_for_turn(urgency).await.consume_bytes(start_time, byte_count).await;
+    }
+}
+
+impl Turn<'_> {
+    pub async fn consume_bytes(self, start_time: Instant, byte_count: usize) {
+        self.owner.throttle.consume_bytes(start_time, byte_count).await;
+    }
+}
+
+impl Drop for Turn<'_> {
+    fn drop(&mut self) {
+        self.owner.waiters.send_modify(|waiters| _ = waiters.remove(&self.key));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::future::join_all;
+    use piecelog_controller::example_maps::create_map;
+    use piecelog_controller::storage_commands::begin_epoch;
+    use piecelog_proto::Epoch;
+    use piecelog_proto::cluster::RedundancyScheme;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn urgent_work_takes_the_whole_rate_and_other_work_the_rest() {
+        let (throttle, start_time) = (RepairThrottle::new(1000), Instant::now());
+        let streams = [0, 0, 1, 1, 2, 2].map(async |urgency| {
+            for _ in 0..50 {
+                throttle.consume_bytes(Urgency(urgency), Instant::now(), 100).await;
+            }
+            start_time.elapsed().as_secs_f64().round() as u64
+        });
+        assert_eq!(join_all(streams).await, [30, 30, 20, 20, 10, 10]);
+    }
+
+    #[test]
+    fn the_urgency_counts_the_missing_parts() {
+        let mut map = create_map(7, 7);
+        let members = Vec::from_iter((1..=6).map(NodeId));
+        let mut group = StorageGroup::new(RedundancyScheme::CODED, Epoch(1), members);
+        begin_epoch(&mut group, Epoch(2), [7, 2, 3, 4, 5, 6].map(NodeId).into());
+        assert_eq!(Urgency::from_group(&map, &group, NodeId(3)), Urgency(1));
+        for down_count in 0..3 {
+            assert_eq!(Urgency::from_group(&map, &group, NodeId(7)), Urgency(down_count));
+            map.nodes.get_mut(&NodeId(down_count as u64 + 1)).unwrap().is_up = false;
+        }
+    }
+}
