@@ -6,6 +6,7 @@ pub mod checksum;
 pub mod cluster;
 pub mod codec;
 pub mod compaction;
+pub mod comparison;
 pub mod consensus;
 pub mod control;
 pub mod digest;

@@ -1,4 +1,4 @@
-//! Requests with which storage nodes change epochs, compare their pieces and copy them.
+//! Requests with which storage nodes change epochs, and copy and verify pieces.
 
 use serde::{Deserialize, Serialize};
 
@@ -10,8 +10,6 @@ use crate::{Epoch, NodeId, PieceId, StorageGroupId, define_methods};
 
 define_methods! {
     800, Node: ChangeStorageGroups => Epoch;
-    801, Node: ListPieces => PiecePage;
-    802, Node: ListRecentPieces => RecentPieces;
     805, Node: FetchStoredParts => StoredParts;
     809, Reader: GetShardBytes => u64;
     810, Reader: VerifyParts => Vec<(CopyStatus, ChunkRanges)>;
@@ -128,15 +126,6 @@ pub enum StorageCommand {
     },
 }
 
-/// Lists the recipient's pieces of a group in ID order. It answers only once it has sealed every
-/// epoch before `epoch`, so the pages include all that it acknowledged under them and still has.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct ListPieces {
-    pub storage_group: StorageGroupId,
-    pub epoch: Epoch,
-    pub start_after: Option<PieceId>,
-}
-
 /// What the absence of a piece from a node's answer proves.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct ListingScope {
@@ -146,34 +135,15 @@ pub struct ListingScope {
     pub has_absent_disk: bool,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct PiecePage {
-    #[serde(with = "compact")]
-    pub pieces: Vec<PieceId>,
-    /// `None` on the last page.
-    pub next_start_after: Option<PieceId>,
-    pub scope: ListingScope,
-    /// The cursor from which [`ListRecentPieces`] returns the pieces stored after this page.
-    pub recent_cursor: u64,
-}
-
-/// Lists the pieces that the recipient has stored since `cursor`, except the newest, whose uploads
-/// to the other members may be in progress. A cursor is valid only within one epoch.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct ListRecentPieces {
-    pub storage_group: StorageGroupId,
-    pub epoch: Epoch,
-    pub cursor: u64,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct RecentPieces {
-    /// The cursor advances by the length. `None` means that the recipient has discarded entries
-    /// after the cursor, so the caller must use [`ListPieces`].
-    #[serde(with = "compact")]
-    pub pieces: Option<Vec<PieceId>>,
-    /// Whether the recipient holds the pieces of all epochs before the requested one.
-    pub is_synchronized: bool,
+impl ListingScope {
+    /// Returns the scope of a listing that consists of answers with both scopes.
+    #[must_use]
+    pub fn merge(self, other: Self) -> Self {
+        Self {
+            first_epoch: self.first_epoch.max(other.first_epoch),
+            has_absent_disk: self.has_absent_disk || other.has_absent_disk,
+        }
+    }
 }
 
 /// Reads the whole copies and shards of a prefix of `pieces`, which includes the first. The response

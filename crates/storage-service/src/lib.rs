@@ -4,7 +4,9 @@
 //! under new epochs, compares its pieces with its peers', and asks which of them are dead.
 
 mod absent_disks;
+mod announcements;
 mod backlog;
+mod comparison;
 mod conversion;
 mod coverage;
 mod damaged_files;
@@ -48,7 +50,7 @@ pub use self::options::StorageOptions;
 /// Dropping the service stops its background work.
 pub struct StorageService {
     node: Arc<StorageNode>,
-    _tasks: [Task; 7],
+    _tasks: [Task; 9],
 }
 
 impl StorageService {
@@ -66,6 +68,8 @@ impl StorageService {
             environment.spawn(node.log_activity.clone().poll_log_nodes(router, interval)),
             environment.spawn(membership::follow_membership(node.clone())),
             environment.spawn(reclamation::reclaim_pieces(node.clone())),
+            environment.spawn(announcements::announce_pieces(node.clone())),
+            environment.spawn(synchronizer::compare_after_recoveries(node.clone())),
             environment.spawn(scrub::scrub_pieces(node.clone())),
             environment.spawn(scrub::replace_corrupt_pieces(node.clone())),
             environment.spawn(disk_health::drain_on_disk_failure(node.clone())),

@@ -67,10 +67,8 @@ async fn release_obsolete_data(node: &StorageNode) {
     let mut disk_count = node.store.count_open_disks();
     loop {
         node.sleep_with_jitter(node.options.comparison_interval).await;
-        node.stored_piece_log.lock().discard_older_than(node.options.recent_piece_retention);
-        // Neither the peers nor the handover have seen the pieces of a disk that has just joined.
+        // The handover has not seen the pieces of a disk that has just joined.
         if std::mem::replace(&mut disk_count, node.store.count_open_disks()) != disk_count {
-            node.stored_piece_log.lock().invalidate_cursors();
             handover = Handover::default();
         }
         handover.drop_obsolete_parts(node).await;

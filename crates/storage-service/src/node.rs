@@ -7,13 +7,14 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use piecelog_proto::comparison::PieceRange;
 use piecelog_proto::repair::ListingScope;
 use piecelog_proto::{Epoch, GroupId, NodeId, PieceId, RpcError, StorageGroupId};
 use piecelog_rpc::ClusterRouter;
 use piecelog_runtime::Environment;
 use piecelog_service::NodeContext;
 use piecelog_service::log_activity::LogActivityWatcher;
-use piecelog_storage::{Piece, PieceInfo, PieceStore, PutCause, StoreDirectory};
+use piecelog_storage::{PartId, Piece, PieceInfo, PieceStore, PutCause, StoreDirectory};
 use rand::seq::IteratorRandom;
 use tokio::sync::Semaphore;
 
@@ -89,8 +90,8 @@ impl StorageNode {
         cause: PutCause,
         completion: impl FnOnce(Result<(), RpcError>) + Send + 'static,
     ) {
-        let (stored_piece_log, origin, id) =
-            (self.stored_piece_log.clone(), piece.storage_group, piece.id);
+        let (stored_piece_log, origin) = (self.stored_piece_log.clone(), piece.storage_group);
+        let id = PartId { piece: piece.id, slot: piece.shard.map(|shard| shard.slot) };
         let (put_outcomes, epoch_gate) = (self.put_outcomes.clone(), self.epoch_gate.clone());
         if let Err(error) = epoch_gate.admit_put(storage_group, epoch, piece.shard.into()) {
             return completion(Err(error));
@@ -98,7 +99,7 @@ impl StorageNode {
         self.store.submit_put(piece, cause, move |result| {
             put_outcomes.record_result(&result);
             completion(result.and_then(|()| {
-                stored_piece_log.lock().record_piece(origin, id);
+                stored_piece_log.lock().record_part(origin, id);
                 epoch_gate.check_epoch(storage_group, epoch)
             }));
         });
@@ -109,11 +110,16 @@ impl StorageNode {
     pub fn list_page(
         &self,
         storage_group: StorageGroupId,
-        start_after: Option<PieceId>,
+        range: PieceRange,
     ) -> (Vec<PieceId>, Option<PieceId>) {
         let max_count = self.options.page_piece_count;
-        let pieces = self.store.list_pieces(storage_group, start_after, max_count);
-        (pieces.iter().map(|info| info.id).collect(), pieces.get(max_count - 1).map(|info| info.id))
+        let pieces = self.store.list_range(storage_group, range, max_count);
+        let next_start_after = pieces.get(max_count - 1).copied();
+        (pieces, next_start_after)
+    }
+
+    pub fn get_synchronizer(&self, storage_group: StorageGroupId) -> Option<Arc<Synchronizer>> {
+        self.synchronizers.lock().get(&storage_group)?.upgrade()
     }
 
     /// Returns what a listing that begins after this call proves, if the node has sealed all epochs

@@ -14,10 +14,10 @@ pub struct StorageOptions {
     pub page_piece_count: usize,
     /// The interval at which a log group with few deaths and new pieces is asked about them.
     pub reclamation_interval: Duration,
-    /// The interval at which each peer is asked for its recent pieces. A piece is listed once it
-    /// has this age, so that repair does not duplicate an upload in progress.
+    /// The interval at which new pieces are announced to peers. A piece is announced once it has
+    /// this age, so that repair does not duplicate an upload in progress.
     pub comparison_interval: Duration,
-    /// A peer that has not asked for the recent pieces within this time must list all pieces.
+    /// A peer that has not received an announcement within this time must compare all pieces.
     pub recent_piece_retention: Duration,
     /// The interval of the full comparisons with peers and log groups, which are only a backstop.
     pub full_comparison_interval: Duration,

@@ -12,6 +12,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join;
+use piecelog_proto::comparison::PieceRange;
 use piecelog_proto::log_activity::LogEvent;
 use piecelog_proto::reclamation::{
     DeadPieces, GetPieceStates, ListDeadPieces, MAX_PIECES_PER_QUERY, PieceState,
@@ -272,20 +273,23 @@ impl Reclaimer {
     }
 
     fn begin_scan(&mut self, storage_group: StorageGroupId) {
-        let (lease, sequence) = (LeaseId(u64::MAX), Sequence(u64::MAX));
-        let preceding_id = PieceId { group: GroupId(self.log_group.0 - 1), lease, sequence };
-        self.scans.insert(storage_group, preceding_id);
+        self.scans.insert(storage_group, get_last_id(GroupId(self.log_group.0 - 1)));
     }
 
     /// Makes the next page of a full comparison due. Returns false if none is in progress.
     fn list_scan_page(&mut self) -> bool {
-        let Some((storage_group, last_piece)) = self.scans.pop_first() else { return false };
-        let (pieces, last_piece) = self.node.list_page(storage_group, Some(last_piece));
-        let is_in_log_group = |piece: &PieceId| piece.group == self.log_group;
-        self.scans.extend(last_piece.filter(is_in_log_group).map(|piece| (storage_group, piece)));
-        self.due_pieces.extend(pieces.into_iter().filter(is_in_log_group));
+        let Some((storage_group, piece)) = self.scans.pop_first() else { return false };
+        let range =
+            PieceRange { start_after: Some(piece), last: Some(get_last_id(self.log_group)) };
+        let (pieces, last_piece) = self.node.list_page(storage_group, range);
+        self.scans.extend(last_piece.map(|piece| (storage_group, piece)));
+        self.due_pieces.extend(pieces);
         true
     }
+}
+
+fn get_last_id(group: GroupId) -> PieceId {
+    PieceId { group, lease: LeaseId(u64::MAX), sequence: Sequence(u64::MAX) }
 }
 
 #[cfg(test)]

@@ -3,15 +3,16 @@
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 
-use piecelog_proto::RpcError;
 use piecelog_proto::cluster::Endpoint;
-use piecelog_proto::repair::{
-    GetShardBytes, ListPieces, ListRecentPieces, OfferPieces, PiecePage, RecentPieces,
-};
+use piecelog_proto::comparison::GetSynchronization;
+use piecelog_proto::repair::{GetShardBytes, OfferPieces};
 use piecelog_proto::storage::{DeclareDisksLost, GetStorageStatus, StorageStatus};
+use piecelog_proto::{Request, RpcError};
 use piecelog_rpc::Router;
 
 use super::absent_disks::declare_disks_lost;
+use super::announcements::receive_announcement;
+use super::comparison::{list_digests, list_pieces};
 use super::handlers::add_payload_handler;
 use super::handover::receive_offer;
 use super::node::StorageNode;
@@ -43,41 +44,32 @@ pub fn register_handlers(node: &Arc<StorageNode>, router: &mut Router) {
     router.add_handler(node, |node, GetStorageStatus {}, _, responder| {
         responder.respond(Ok(get_status(node)));
     });
-    router.add_handler(node, |node, request: ListRecentPieces, _, responder| {
-        responder.respond(list_recent_pieces(node, request));
+    router.add_handler(node, |node, request, _, responder| {
+        receive_announcement(node, request);
+        responder.respond(Ok(()));
     });
-    router.add_handler(node, |node, request: ListPieces, _, responder| {
-        let page = list_pieces(node.clone(), request, responder.peer().endpoint.clone());
-        node.environment.spawn(async move { responder.respond(page.await) }).detach();
+    router.add_handler(node, |node, GetSynchronization { storage_group, epoch }, _, responder| {
+        let is_synchronized = |()| {
+            node.get_synchronizer(storage_group).is_some_and(|group| group.is_synchronized(epoch))
+        };
+        responder.respond(node.epoch_gate.check_epoch(storage_group, epoch).map(is_synchronized));
     });
+    add_peer_handler(router, node, list_pieces);
+    add_peer_handler(router, node, list_digests);
 }
 
-async fn list_pieces(
-    node: Arc<StorageNode>,
-    ListPieces { storage_group, epoch, start_after }: ListPieces,
-    sender: Option<Endpoint>,
-) -> Result<PiecePage, RpcError> {
-    // The map version in which `epoch` began seals the earlier epochs.
-    node.cluster_router.refresh_map(epoch.0.saturating_sub(1), sender.as_ref()).await;
-    let scope = node.get_listing_scope(epoch).ok_or_else(|| {
-        RpcError::Refused(format!("node {} has not rejoined, or lacks epoch {epoch}", node.id))
-    })?;
-    let recent_cursor = node.stored_piece_log.lock().get_end_cursor(storage_group);
-    let (pieces, next_start_after) = node.list_page(storage_group, start_after);
-    Ok(PiecePage { pieces, next_start_after, scope, recent_cursor })
-}
-
-fn list_recent_pieces(
-    node: &StorageNode,
-    ListRecentPieces { storage_group, epoch, cursor }: ListRecentPieces,
-) -> Result<RecentPieces, RpcError> {
-    node.epoch_gate.check_epoch(storage_group, epoch)?;
-    let (min_age, max_count) = (node.options.comparison_interval, node.options.page_piece_count);
-    let pieces =
-        node.stored_piece_log.lock().list_recent(storage_group, cursor, min_age, max_count);
-    let synchronizer = node.synchronizers.lock().get(&storage_group).and_then(Weak::upgrade);
-    let is_synchronized = synchronizer.is_some_and(|group| group.is_synchronized(epoch));
-    Ok(RecentPieces { pieces, is_synchronized })
+/// Like [`Router::add_async_handler`], for a handler that needs the endpoint of the sender.
+fn add_peer_handler<R: Request, F>(
+    router: &mut Router,
+    node: &Arc<StorageNode>,
+    handler: fn(Arc<StorageNode>, R, Option<Endpoint>) -> F,
+) where
+    F: Future<Output = Result<R::Response, RpcError>> + Send + 'static,
+{
+    router.add_handler(node, move |node, request, _, responder| {
+        let response = handler(node.clone(), request, responder.peer().endpoint.clone());
+        node.environment.spawn(async move { responder.respond(response.await) }).detach();
+    });
 }
 
 /// Divides the length of all pieces like their space, which includes padding.

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use futures::future::join_all;
+use piecelog_proto::comparison::PieceRange;
 use piecelog_proto::repair::MAX_PIECES_PER_READ;
 use piecelog_proto::{GroupId, LeaseId, PieceId, Sequence, StorageGroupId};
 use piecelog_runtime::Throttle;
@@ -45,7 +46,7 @@ async fn scrub_group(
     pass: &Pass,
     throttle: &Throttle,
 ) {
-    let mut page = Some(node.list_page(storage_group, None));
+    let mut page = Some(node.list_page(storage_group, PieceRange::default()));
     while let Some((pieces, last_piece)) = page {
         for id in pieces.into_iter().filter(|&id| pass.includes_piece(id)) {
             for part in node.store.list_parts(id) {
@@ -57,7 +58,8 @@ async fn scrub_group(
             }
         }
         tokio::task::yield_now().await;
-        page = last_piece.map(|piece| node.list_page(storage_group, Some(piece)));
+        page = last_piece
+            .map(|piece| node.list_page(storage_group, PieceRange::from_start(Some(piece))));
     }
 }
 

@@ -1,26 +1,29 @@
 //! Compares the pieces of the node with those of the other holders of one group, during one epoch.
 //!
-//! The node lists each peer in full once, and then follows its recent pieces. It is *synchronized*
+//! The node compares all pieces with each peer once, and then follows its announcements. It is *synchronized*
 //! when the full listings cover the earlier epochs and no listed piece is deferred. Once all members
 //! are, the first member asks the root group to complete the change.
 
 use std::collections::BTreeMap;
 use std::mem;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use futures::future::join_all;
 use parking_lot::Mutex;
 use piecelog_proto::cluster::{ClusterMap, StorageMembership};
-use piecelog_proto::repair::{FetchStoredParts, ListPieces, ListRecentPieces, StorageCommand};
+use piecelog_proto::comparison::{GetSynchronization, ListPieceDigests, ListPieces};
+use piecelog_proto::repair::{FetchStoredParts, ListingScope, StorageCommand};
 use piecelog_proto::{Epoch, ErrorKind, NodeId, PieceId, RpcError, StorageGroupId};
 use piecelog_runtime::Task;
-use tokio::time::Instant;
+use tokio::sync::Notify;
+use tokio::time::{Instant, timeout_at};
 
 use super::backlog::Backlog;
+use super::comparison::find_differences;
 use super::coverage::{Listing, is_covered, list_required_members};
 use super::membership::submit_command;
-use super::node::{StorageNode, TRANSFER_TIMEOUT};
+use super::node::{QUERY_TIMEOUT, StorageNode, TRANSFER_TIMEOUT};
 use super::piece_repair::Part;
 use super::repair::Deferral;
 use super::transfer::fetch_from_holder;
@@ -30,11 +33,14 @@ const NO_SPACE_TIMEOUT: Duration = Duration::from_secs(4);
 /// Pieces with a [`Deferral::Optional`] delay a change for at most this long after its start.
 const OPTIONAL_DEFERRAL_TIMEOUT: Duration = Duration::from_secs(60);
 const FIRST_RETRY_DELAY: Duration = Duration::from_millis(50);
+/// A full comparison replaces more pages of announced pieces than this.
+const MAX_ANNOUNCED_PAGE_COUNT: usize = 32;
 
 pub struct Synchronizer {
     node: Arc<StorageNode>,
     storage_group: StorageGroupId,
     membership: StorageMembership,
+    pub target: Part,
     start_time: Instant,
     peers: BTreeMap<NodeId, Mutex<PeerState>>,
     /// One for each origin. The first is that of the group itself, which alone receives uploads.
@@ -46,34 +52,23 @@ struct PeerState {
     listing: Listing,
     /// The number of pieces on the current page that remain to be copied.
     missing_count: usize,
-    is_synchronized: bool,
+    /// The announced pieces that the node may lack, and has not begun to repair.
+    announced_pieces: Vec<PieceId>,
+    is_comparison_due: bool,
+    /// Notified when one of the two fields above has changed.
+    wakeup: Arc<Notify>,
     /// Since when every attempt to copy the peer's pieces has failed for lack of space.
     no_space_time: Option<Instant>,
+    has_warned: bool,
 }
 
 impl PeerState {
-    fn record_result(&mut self, result: &Result<Position, RpcError>) {
+    fn record_result<T>(&mut self, result: &Result<T, RpcError>) {
         let is_out_of_space =
             matches!(result, Err(RpcError::Failed(error)) if error.kind == ErrorKind::NoSpace);
         self.no_space_time =
             is_out_of_space.then(|| self.no_space_time.unwrap_or_else(Instant::now));
     }
-}
-
-/// How far the node has compared its pieces with those of one peer.
-#[derive(Clone, Copy)]
-enum Position {
-    Start,
-    Listing {
-        backlog_index: usize,
-        start_after: Option<PieceId>,
-        recent_cursor: u64,
-        has_absent_disk: bool,
-    },
-    Following {
-        cursor: u64,
-        end_time: Instant,
-    },
 }
 
 impl Synchronizer {
@@ -94,6 +89,7 @@ impl Synchronizer {
             node: node.clone(),
             storage_group,
             membership: group.current.clone(),
+            target,
             start_time: Instant::now(),
             peers: peers.clone().map(|peer| (peer, Mutex::default())).collect(),
             backlogs: (map.list_origins(storage_group).into_iter())
@@ -103,6 +99,7 @@ impl Synchronizer {
         node.synchronizers.lock().insert(storage_group, Arc::downgrade(&synchronizer));
         let follow_peer = |peer| node.environment.spawn(synchronizer.clone().follow_peer(peer));
         let mut tasks = Vec::from_iter(peers.map(follow_peer));
+        tasks.push(node.environment.spawn(synchronizer.clone().complete_change()));
         let retry_pieces = async move {
             join_all(synchronizer.backlogs.iter().map(Backlog::retry_deferred_pieces)).await;
         };
@@ -170,51 +167,140 @@ impl Synchronizer {
         }
     }
 
-    async fn follow_peer(self: Arc<Self>, peer: NodeId) {
-        let (mut position, mut retry_delay) = (Position::Start, FIRST_RETRY_DELAY);
-        let mut has_warned = false;
-        let mut map = self.node.cluster_router.get_map();
-        while self.is_peer_needed(peer, position) {
-            let old_map = mem::replace(&mut map, self.node.cluster_router.get_map());
-            // The recovery of a log group from one member can revive pieces that this node has deleted.
-            if has_lost_raft_host(&old_map, &map) {
-                position = Position::Start;
-            }
-            let result = match position {
-                Position::Following { .. } if self.has_absence_ended(peer).await => {
-                    self.compare_page(peer, Position::Start).await
-                }
-                Position::Following { .. } if !self.membership.members.contains(&peer) => {
-                    self.node.sleep_with_jitter(self.node.options.comparison_interval).await;
-                    Ok(position)
-                }
-                Position::Following { cursor, end_time } if Instant::now() < end_time => {
-                    self.compare_recent_pieces(peer, cursor, end_time).await
-                }
-                _ => self.compare_page(peer, position).await,
-            };
-            self.peers[&peer].lock().record_result(&result);
-            match result {
-                Ok(next_position) => (position, retry_delay) = (next_position, FIRST_RETRY_DELAY),
-                Err(error) => {
-                    // An unreachable peer or a new epoch is routine, unlike a full disk.
-                    if matches!(error, RpcError::Failed(_)) && !mem::replace(&mut has_warned, true)
-                    {
-                        tracing::warn!(group = %self.storage_group, %peer, %error, "repair failed");
-                    }
-                    self.node.sleep_with_jitter(retry_delay).await;
-                    retry_delay = self.node.options.comparison_interval.min(2 * retry_delay);
-                }
-            }
+    pub fn request_comparison(&self, peer: NodeId) {
+        if let Some(mut state) = self.peers.get(&peer).map(Mutex::lock) {
+            (state.is_comparison_due, state.announced_pieces) = (true, Vec::new());
+            state.wakeup.notify_one();
         }
     }
 
-    /// A former member receives no new pieces, so it is needed for at most one complete listing.
-    fn is_peer_needed(&self, peer: NodeId, position: Position) -> bool {
-        let is_unlisted =
-            !matches!(position, Position::Following { .. }) || self.has_partial_listing(peer);
+    pub fn add_announced_pieces(&self, peer: NodeId, pieces: Vec<PieceId>) {
+        let state = self.peers.get(&peer).filter(|_| !pieces.is_empty()).map(Mutex::lock);
+        let Some(mut state) = state.filter(|state| !state.is_comparison_due) else { return };
+        state.announced_pieces.extend(pieces);
+        state.wakeup.notify_one();
+        let max_count = MAX_ANNOUNCED_PAGE_COUNT * self.node.options.page_piece_count;
+        if state.announced_pieces.len() > max_count {
+            (state.is_comparison_due, state.announced_pieces) = (true, Vec::new());
+        }
+    }
+
+    /// Returns once `peer` is no longer needed.
+    async fn follow_peer(self: Arc<Self>, peer: NodeId) {
+        while self.compare_pieces(peer).await.is_some()
+            && self.repair_announced_pieces(peer).await.is_some()
+        {}
+    }
+
+    /// Repairs every piece that `peer` has and the node lacks. Returns `None` like [`Self::retry`].
+    async fn compare_pieces(&self, peer: NodeId) -> Option<()> {
+        self.peers[&peer].lock().is_comparison_due = false;
+        let old_map = self.node.cluster_router.get_map();
+        let mut scope = ListingScope { first_epoch: Epoch(0), has_absent_disk: false };
+        for backlog in &self.backlogs {
+            let mut next_page = Some(None);
+            while let Some(start_after) = next_page {
+                next_page =
+                    self.compare_page(peer, backlog, start_after, &mut scope).await?.map(Some);
+            }
+        }
+        match has_lost_raft_host(&old_map, &self.node.cluster_router.get_map()) {
+            true => self.request_comparison(peer),
+            false => self.peers[&peer].lock().listing = Some(scope).into(),
+        }
+        Some(())
+    }
+
+    /// Compares one page of digests, and returns the start of the next one.
+    async fn compare_page(
+        &self,
+        peer: NodeId,
+        backlog: &Backlog,
+        start_after: Option<PieceId>,
+        scope: &mut ListingScope,
+    ) -> Option<Option<PieceId>> {
+        let (storage_group, origin, epoch) =
+            (self.storage_group, backlog.origin, self.membership.epoch);
+        let (node, router, slot) = (&*self.node, &self.node.cluster_router, self.target.get_slot());
+        let compare_digests = || async move {
+            let total = node.store.get_partition_digest((origin, slot));
+            let request = ListPieceDigests { storage_group, origin, epoch, start_after, total };
+            let page = router.call_member(peer, &request, TRANSFER_TIMEOUT).await?;
+            Ok((page.scope, find_differences(node, &request, &page, slot).await?))
+        };
+        let (page_scope, (mut ranges, next_start_after)) =
+            self.retry(peer, compare_digests).await?;
+        *scope = scope.merge(page_scope);
+        let mut pieces = Vec::new();
+        ranges.reverse();
+        while let Some(mut range) = ranges.pop() {
+            let request = ListPieces { origin, epoch, range };
+            let page =
+                self.retry(peer, || router.call_member(peer, &request, TRANSFER_TIMEOUT)).await?;
+            *scope = scope.merge(page.scope);
+            pieces.extend(page.pieces);
+            range.start_after = page.next_start_after;
+            ranges.extend(range.start_after.map(|_| range));
+            if ranges.is_empty() || pieces.len() >= node.options.page_piece_count {
+                self.repair_listed_pieces(backlog, peer, &mem::take(&mut pieces)).await?;
+            }
+        }
+        Some(next_start_after)
+    }
+
+    /// Returns when a full comparison is due, or `None` like [`Self::retry`].
+    async fn repair_announced_pieces(&self, peer: NodeId) -> Option<()> {
+        let (state, options) = (&self.peers[&peer], &self.node.options);
+        let add_jitter = |duration| Instant::now() + self.node.environment.add_jitter(duration);
+        let (end_time, wakeup) =
+            (add_jitter(options.full_comparison_interval), state.lock().wakeup.clone());
+        while !state.lock().is_comparison_due && Instant::now() < end_time {
+            let is_partial = self.has_partial_listing(peer) && self.is_changing();
+            if !is_partial && !self.membership.members.contains(&peer) {
+                // A former member receives no new pieces.
+                return None;
+            }
+            let wakeup_time =
+                if is_partial { add_jitter(options.comparison_interval) } else { end_time };
+            let _ = timeout_at(wakeup_time, wakeup.notified()).await;
+            self.is_peer_needed(peer).then_some(())?;
+            if self.has_absence_ended(peer).await {
+                break;
+            }
+            let pieces = mem::take(&mut state.lock().announced_pieces);
+            self.repair_listed_pieces(&self.backlogs[0], peer, &pieces).await?;
+        }
+        Some(())
+    }
+
+    /// Repeats `attempt` until it succeeds. Returns `None` once `peer` is no longer needed.
+    async fn retry<T, F>(&self, peer: NodeId, attempt: impl Fn() -> F) -> Option<T>
+    where
+        F: Future<Output = Result<T, RpcError>>,
+    {
+        let mut retry_delay = FIRST_RETRY_DELAY;
+        while self.is_peer_needed(peer) {
+            let result = attempt().await;
+            self.peers[&peer].lock().record_result(&result);
+            match result {
+                Ok(output) => return Some(output),
+                // An unreachable peer or a new epoch is routine, unlike a full disk.
+                Err(error @ RpcError::Failed(_))
+                    if !mem::replace(&mut self.peers[&peer].lock().has_warned, true) =>
+                {
+                    tracing::warn!(group = %self.storage_group, %peer, %error, "repair failed");
+                }
+                Err(_) => {}
+            }
+            self.node.sleep_with_jitter(retry_delay).await;
+            retry_delay = self.node.options.comparison_interval.min(2 * retry_delay);
+        }
+        None
+    }
+
+    fn is_peer_needed(&self, peer: NodeId) -> bool {
         !self.node.cluster_router.get_map().is_node_lost(peer)
-            && (self.membership.members.contains(&peer) || (is_unlisted && self.is_changing()))
+            && (self.membership.members.contains(&peer) || self.is_changing())
     }
 
     fn has_partial_listing(&self, peer: NodeId) -> bool {
@@ -239,75 +325,40 @@ impl Synchronizer {
         map.storage_groups.get(&self.storage_group).is_some_and(|group| !group.previous.is_empty())
     }
 
-    /// Continues the full listing at `position`, or begins a new one.
-    async fn compare_page(&self, peer: NodeId, position: Position) -> Result<Position, RpcError> {
-        let (backlog_index, start_after, recent_cursor, has_absent_disk) = match position {
-            Position::Listing { backlog_index, start_after, recent_cursor, has_absent_disk } => {
-                (backlog_index, start_after, Some(recent_cursor), has_absent_disk)
+    /// Completes the change once this node is the first required member, and all are synchronized.
+    async fn complete_change(self: Arc<Self>) {
+        let (storage_group, epoch) = (self.storage_group, self.membership.epoch);
+        let (router, request) =
+            (&self.node.cluster_router, GetSynchronization { storage_group, epoch });
+        let (mut delay, mut answers) = (FIRST_RETRY_DELAY, BTreeMap::from([(self.node.id, true)]));
+        loop {
+            self.node.sleep_with_jitter(delay).await;
+            delay = self.node.options.comparison_interval.min(2 * delay);
+            let map = router.get_map();
+            let group = map.storage_groups.get(&storage_group);
+            let Some(group) =
+                group.filter(|group| group.current.epoch == epoch && !group.previous.is_empty())
+            else {
+                return;
+            };
+            let members =
+                Vec::from_iter(list_required_members(group, |node| map.is_node_lost(node)));
+            if members.first() != Some(&self.node.id) {
+                continue;
             }
-            Position::Start | Position::Following { .. } => (0, None, None, false),
-        };
-        let (backlog, epoch) = (&self.backlogs[backlog_index], self.membership.epoch);
-        let request = ListPieces { storage_group: backlog.origin, epoch, start_after };
-        let mut page =
-            self.node.cluster_router.call_member(peer, &request, TRANSFER_TIMEOUT).await?;
-        page.scope.has_absent_disk |= has_absent_disk;
-        let recent_cursor = recent_cursor.unwrap_or(page.recent_cursor);
-        self.repair_listed_pieces(backlog, peer, page.pieces).await?;
-        let start_after = page.next_start_after;
-        let backlog_index = backlog_index + usize::from(start_after.is_none());
-        if backlog_index < self.backlogs.len() {
-            let has_absent_disk = page.scope.has_absent_disk;
-            return Ok(Position::Listing {
-                backlog_index,
-                start_after,
-                recent_cursor,
-                has_absent_disk,
-            });
-        }
-        self.peers[&peer].lock().listing = Some(page.scope).into();
-        let duration = self.node.environment.add_jitter(self.node.options.full_comparison_interval);
-        Ok(Position::Following { cursor: recent_cursor, end_time: Instant::now() + duration })
-    }
-
-    async fn compare_recent_pieces(
-        &self,
-        peer: NodeId,
-        cursor: u64,
-        end_time: Instant,
-    ) -> Result<Position, RpcError> {
-        let (storage_group, epoch) = (self.storage_group, self.membership.epoch);
-        let request = ListRecentPieces { storage_group, epoch, cursor };
-        let response =
-            self.node.cluster_router.call_member(peer, &request, TRANSFER_TIMEOUT).await?;
-        self.peers[&peer].lock().is_synchronized = response.is_synchronized;
-        self.complete_change().await;
-        let Some(pieces) = response.pieces else { return Ok(Position::Start) };
-        let piece_count = pieces.len();
-        self.repair_listed_pieces(&self.backlogs[0], peer, pieces).await?;
-        if piece_count < self.node.options.page_piece_count {
-            self.node.sleep_with_jitter(self.node.options.comparison_interval).await;
-        }
-        Ok(Position::Following { cursor: cursor + piece_count as u64, end_time })
-    }
-
-    /// Completes the change if this node is the first required member, and all are synchronized.
-    async fn complete_change(&self) {
-        let (storage_group, epoch) = (self.storage_group, self.membership.epoch);
-        let map = self.node.cluster_router.get_map();
-        let Some(group) = map.storage_groups.get(&storage_group) else { return };
-        if group.current.epoch != epoch || group.previous.is_empty() {
-            return;
-        }
-        let mut members = list_required_members(group, |node| map.is_node_lost(node));
-        if members.next() == Some(self.node.id)
-            && self.is_synchronized(epoch)
-            && members.all(|member| self.peers[&member].lock().is_synchronized)
-        {
-            assert_eq!(group.current, self.membership, "an epoch has one membership (I8)");
-            submit_command(&self.node, StorageCommand::CompleteChange { storage_group, epoch })
-                .await;
-            tracing::info!(%storage_group, %epoch, "completed the change of a storage group");
+            let calls =
+                members[1..].iter().map(|&id| router.call_member(id, &request, QUERY_TIMEOUT));
+            let results = members[1..].iter().zip(join_all(calls).await);
+            // A member that has failed since its answer still has what it had then (I8).
+            answers.extend(results.filter_map(|(&id, result)| Some((id, result.ok()?))));
+            if self.is_synchronized(epoch)
+                && members.iter().all(|id| answers.get(id) == Some(&true))
+            {
+                assert_eq!(group.current, self.membership, "an epoch has one membership (I8)");
+                submit_command(&self.node, StorageCommand::CompleteChange { storage_group, epoch })
+                    .await;
+                tracing::info!(%storage_group, %epoch, "completed the change of a storage group");
+            }
         }
     }
 
@@ -315,10 +366,29 @@ impl Synchronizer {
         &self,
         backlog: &Backlog,
         peer: NodeId,
-        pieces: Vec<PieceId>,
-    ) -> Result<(), RpcError> {
+        pieces: &[PieceId],
+    ) -> Option<()> {
         let on_progress = |count| self.peers[&peer].lock().missing_count = count;
-        backlog.repair_missing_pieces(peer, pieces, on_progress).await
+        for page in pieces.chunks(2 * self.node.options.page_piece_count) {
+            self.retry(peer, || backlog.repair_missing_pieces(peer, page.to_vec(), on_progress))
+                .await?;
+        }
+        Some(())
+    }
+}
+
+/// The recovery of a log group from one member can revive pieces that this node has deleted.
+pub async fn compare_after_recoveries(node: Arc<StorageNode>) {
+    let (mut maps, mut map) = (node.cluster_router.subscribe_map(), node.cluster_router.get_map());
+    while maps.changed().await.is_ok() {
+        let old_map = mem::replace(&mut map, node.cluster_router.get_map());
+        if has_lost_raft_host(&old_map, &map) {
+            let groups =
+                Vec::from_iter(node.synchronizers.lock().values().filter_map(Weak::upgrade));
+            for group in groups {
+                group.peers.keys().for_each(|&peer| group.request_comparison(peer));
+            }
+        }
     }
 }
 

@@ -260,18 +260,20 @@ impl Catalog {
 
     /// Removes all parts of the piece `id`.
     pub fn remove_piece(&mut self, id: PieceId) {
-        let find_part = |index: &PieceIndex| index.list_parts(id).next();
-        while let Some(part) = find_part(&self.index) {
-            self.remove_part(part.info.get_part_id());
-        }
+        self.remove_parts(id, |_| true);
     }
 
     pub fn remove_part(&mut self, id: PartId) {
-        let Some(piece) = self.index.remove(id) else { return };
-        self.corrupt_pieces.remove(&id);
-        self.account_piece(&piece, -1);
-        if id.slot.is_none() {
-            self.dead_chunks.remove(&id.piece);
+        self.remove_parts(id.piece, |slot| slot == id.slot);
+    }
+
+    fn remove_parts(&mut self, id: PieceId, is_selected: impl Fn(Option<u8>) -> bool) {
+        for piece in self.index.remove_parts(id, is_selected) {
+            self.corrupt_pieces.remove(&piece.info.get_part_id());
+            self.account_piece(&piece, -1);
+            if piece.info.shard.is_none() {
+                self.dead_chunks.remove(&id);
+            }
         }
     }
 

@@ -1,18 +1,21 @@
 //! Maps copies and shards to the locations of their records.
 //!
 //! A client uploads to few storage groups, so the parts of one lease, storage group and slot share a
-//! partition, in which each needs only 24 bytes. The index grows without rehash pauses.
+//! partition, in which each needs only 24 bytes. Each partition, and each run of up to 64 of its parts,
+//! has a digest, which every insertion and removal updates.
 
 mod sequence_map;
 
-use std::collections::BTreeMap;
-use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
 
 use itertools::Itertools;
+use piecelog_proto::comparison::{PieceDigest, PieceRange};
 use piecelog_proto::shard::Shard;
 use piecelog_proto::{GroupId, LeaseId, PieceId, Sequence, StorageGroupId};
+use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
 
-use self::sequence_map::SequenceMap;
+use self::sequence_map::{SequenceMap, SequenceRange};
 use crate::piece::{PartId, PieceInfo};
 
 /// Identifies a container of any disk. It is not stored, and not reused while the process runs.
@@ -82,12 +85,21 @@ struct LeasePieces {
     partitions: Vec<(Partition, SequenceMap<Value>)>,
 }
 
+type LeaseKey = (GroupId, LeaseId);
+
+#[derive(Default)]
+struct PartitionSummary {
+    digest: PieceDigest,
+    /// The leases that have the partition.
+    leases: BTreeSet<LeaseKey>,
+}
+
 #[derive(Default)]
 pub(crate) struct PieceIndex {
-    /// Every lease has a partition.
-    leases: BTreeMap<(GroupId, LeaseId), LeasePieces>,
-    /// The number of leases that have each partition.
-    lease_counts: BTreeMap<Partition, usize>,
+    /// Every lease has a partition. One table for each log group keeps the rehash pauses short.
+    leases: BTreeMap<GroupId, FxHashMap<LeaseId, LeasePieces>>,
+    /// No summary is empty.
+    summaries: BTreeMap<Partition, PartitionSummary>,
 }
 
 impl PieceIndex {
@@ -101,11 +113,15 @@ impl PieceIndex {
             .filter_map(move |(key, pieces)| Some(pieces.get(id.sequence)?.to_piece(id, key.0)))
     }
 
+    fn get_lease(&self, (group, lease): LeaseKey) -> Option<&LeasePieces> {
+        self.leases.get(&group)?.get(&lease)
+    }
+
     fn list_lease_partitions(
         &self,
         id: PieceId,
     ) -> impl Iterator<Item = &(Partition, SequenceMap<Value>)> {
-        let lease = self.leases.get(&(id.group, id.lease));
+        let lease = self.get_lease((id.group, id.lease));
         let lease = lease.filter(|lease| id.sequence <= lease.max_sequence);
         lease.into_iter().flat_map(|lease| &lease.partitions)
     }
@@ -114,11 +130,13 @@ impl PieceIndex {
     pub fn insert(&mut self, piece: StoredPiece) {
         let (id, partition) = (piece.info.id, get_partition(&piece.info));
         let LeasePieces { max_sequence, partitions } =
-            self.leases.entry((id.group, id.lease)).or_default();
+            self.leases.entry(id.group).or_default().entry(id.lease).or_default();
         *max_sequence = id.sequence.max(*max_sequence);
+        let summary = self.summaries.entry(partition).or_default();
+        summary.digest += PieceDigest::from_piece(id);
         let search_result = partitions.binary_search_by_key(&partition, |entry| entry.0);
         let index = search_result.unwrap_or_else(|index| {
-            *self.lease_counts.entry(partition).or_default() += 1;
+            summary.leases.insert((id.group, id.lease));
             partitions.insert(index, (partition, SequenceMap::new()));
             index
         });
@@ -128,89 +146,129 @@ impl PieceIndex {
     /// Replaces the location of a part that is present.
     pub fn update(&mut self, piece: StoredPiece) {
         let (id, partition) = (piece.info.id, get_partition(&piece.info));
-        let lease = self.leases.get_mut(&(id.group, id.lease));
+        let lease = self.leases.get_mut(&id.group).and_then(|leases| leases.get_mut(&id.lease));
         let entry =
             lease.and_then(|lease| lease.partitions.iter_mut().find(|entry| entry.0 == partition));
         let value = entry.and_then(|(_, pieces)| pieces.get_mut(id.sequence));
         *value.expect("the part is present") = Value::from_piece(piece);
     }
 
-    pub fn remove(&mut self, PartId { piece: id, slot }: PartId) -> Option<StoredPiece> {
-        let lease = self.leases.get_mut(&(id.group, id.lease));
-        let partitions = &mut lease.filter(|lease| id.sequence <= lease.max_sequence)?.partitions;
-        let (index, piece) = (partitions.iter_mut().enumerate())
-            .filter(|(_, entry)| entry.0.1 == slot)
-            .find_map(|(index, (key, pieces))| {
-                Some((index, pieces.remove(id.sequence)?.to_piece(id, key.0)))
-            })?;
-        if partitions[index].1.is_empty() {
-            partitions.remove(index);
-            if partitions.is_empty() {
-                self.leases.remove(&(id.group, id.lease));
+    /// Removes and returns the parts of the piece `id` whose slots are selected.
+    pub fn remove_parts(
+        &mut self,
+        id: PieceId,
+        is_selected: impl Fn(Option<u8>) -> bool,
+    ) -> SmallVec<[StoredPiece; 1]> {
+        let mut parts = SmallVec::new();
+        let Some(leases) = self.leases.get_mut(&id.group) else { return parts };
+        let lease = leases.get_mut(&id.lease).filter(|lease| id.sequence <= lease.max_sequence);
+        let Some(LeasePieces { partitions, .. }) = lease else { return parts };
+        partitions.retain_mut(|(partition, pieces)| {
+            if is_selected(partition.1)
+                && let Some(value) = pieces.remove(id.sequence)
+            {
+                parts.push(value.to_piece(id, partition.0));
+                let summary = self.summaries.get_mut(partition).expect("it has a summary");
+                summary.digest -= PieceDigest::from_piece(id);
+                if summary.digest.count == 0 {
+                    self.summaries.remove(partition);
+                } else if pieces.is_empty() {
+                    summary.leases.remove(&(id.group, id.lease));
+                }
             }
-            self.decrement_lease_count(get_partition(&piece.info));
+            !pieces.is_empty()
+        });
+        if partitions.is_empty() {
+            leases.remove(&id.lease);
         }
-        Some(piece)
+        parts
     }
 
-    fn decrement_lease_count(&mut self, partition: Partition) {
-        let entry = self.lease_counts.entry(partition).and_modify(|count| *count -= 1);
-        if let Entry::Occupied(count) = entry
-            && *count.get() == 0
-        {
-            count.remove();
-        }
-    }
-
-    pub fn list_max_sequences(&self) -> BTreeMap<(GroupId, LeaseId), Sequence> {
-        self.leases.iter().map(|(&key, lease)| (key, lease.max_sequence)).collect()
+    pub fn list_max_sequences(&self) -> BTreeMap<LeaseKey, Sequence> {
+        let leases = self.leases.iter().flat_map(|(&group, leases)| {
+            leases.iter().map(move |(&id, lease)| ((group, id), lease.max_sequence))
+        });
+        leases.collect()
     }
 
     pub fn list_partitions(&self) -> impl Iterator<Item = Partition> {
-        self.lease_counts.keys().copied()
+        self.summaries.keys().copied()
     }
 
-    /// Iterates over one part of each piece of `storage_group` whose ID is above `after`, in ID order.
+    pub fn list_group_partitions(&self, group: StorageGroupId) -> impl Iterator<Item = Partition> {
+        self.summaries.range((group, None)..=(group, Some(u8::MAX))).map(|(&key, _)| key)
+    }
+
+    pub fn get_digest(&self, partition: Partition) -> PieceDigest {
+        self.summaries.get(&partition).map(|summary| summary.digest).unwrap_or_default()
+    }
+
+    /// Iterates over one part of each piece of `storage_group` in `range`, in ID order.
     pub fn iterate_group(
         &self,
         storage_group: StorageGroupId,
-        after: Option<PieceId>,
+        range: PieceRange,
     ) -> impl Iterator<Item = StoredPiece> {
-        (self.lease_counts.range((storage_group, None)..=(storage_group, Some(u8::MAX))))
-            .map(move |(&partition, _)| self.iterate_partition(partition, after))
+        (self.list_group_partitions(storage_group))
+            .map(move |partition| self.iterate_partition(partition, range))
             .kmerge_by(|left, right| left.info.id < right.info.id)
             .dedup_by(|left, right| left.info.id == right.info.id)
     }
 
-    /// Iterates over the parts of `partition` whose ID is above `after`, in ID order.
+    /// Iterates over the parts of `partition` in `range`, in ID order.
     pub fn iterate_partition(
         &self,
         partition: Partition,
-        after: Option<PieceId>,
+        range: PieceRange,
     ) -> impl Iterator<Item = StoredPiece> {
-        self.iterate_partitions(after.map(|id| (id, partition)), move |other| other == partition)
+        self.iterate_leases(partition, range).flat_map(move |((group, lease), pieces, range)| {
+            pieces.iter_range(range).map(move |(sequence, value)| {
+                value.to_piece(PieceId { group, lease, sequence }, partition.0)
+            })
+        })
+    }
+
+    /// Divides the parts of `partition` in `range` into runs, and returns the last ID and the digest
+    /// of each.
+    pub fn iterate_digests(
+        &self,
+        partition: Partition,
+        range: PieceRange,
+    ) -> impl Iterator<Item = (PieceId, PieceDigest)> {
+        self.iterate_leases(partition, range).flat_map(|((group, lease), pieces, range)| {
+            pieces.iter_digests(range).map(move |(sequence, digest)| {
+                (PieceId { group, lease, sequence }, digest.apply_lease(group, lease))
+            })
+        })
     }
 
     /// Iterates over all parts that follow `after`, in a fixed order.
     pub fn iterate_all(&self, after: Option<PieceInfo>) -> impl Iterator<Item = StoredPiece> {
-        self.iterate_partitions(after.map(|info| (info.id, get_partition(&info))), |_| true)
+        let first_partition = after.as_ref().map(get_partition).unwrap_or_default();
+        self.summaries.range(first_partition..).flat_map(move |(&partition, _)| {
+            let after = after.filter(|_| partition == first_partition).map(|info| info.id);
+            self.iterate_partition(partition, PieceRange::from_start(after))
+        })
     }
 
-    fn iterate_partitions(
+    fn iterate_leases(
         &self,
-        after: Option<(PieceId, Partition)>,
-        is_selected: impl Fn(Partition) -> bool,
-    ) -> impl Iterator<Item = StoredPiece> {
-        let first_key = after.map(|(id, key)| ((id.group, id.lease), key)).unwrap_or_default();
-        let partitions = self.leases.range(first_key.0..).flat_map(|(&lease_key, lease)| {
-            lease.partitions.iter().map(move |(key, pieces)| ((lease_key, *key), pieces))
-        });
-        let selected = partitions.filter(move |&(key, _)| key >= first_key && is_selected(key.1));
-        selected.flat_map(move |(key @ ((group, lease), (storage_group, _)), pieces)| {
-            let after = after.filter(|_| key == first_key).map(|(id, _)| id.sequence);
-            pieces.iter_after(after).map(move |(sequence, value)| {
-                value.to_piece(PieceId { group, lease, sequence }, storage_group)
-            })
-        })
+        partition: Partition,
+        PieceRange { start_after, last }: PieceRange,
+    ) -> impl Iterator<Item = (LeaseKey, &SequenceMap<Value>, SequenceRange)> {
+        let get_key = |id: PieceId| (id.group, id.lease);
+        let first_key = start_after.map(get_key).unwrap_or_default();
+        let summary = self.summaries.get(&partition).into_iter();
+        let keys = summary.flat_map(move |summary| summary.leases.range(first_key..));
+        keys.take_while(move |&&key| last.is_none_or(|last| key <= get_key(last))).map(
+            move |&key| {
+                let partitions =
+                    &self.get_lease(key).expect("a summary lists the lease").partitions;
+                let index = partitions.partition_point(|entry| entry.0 < partition);
+                let [after, last] = [start_after, last]
+                    .map(|id| id.filter(|&id| get_key(id) == key).map(|id| id.sequence));
+                (key, &partitions[index].1, (after, last.unwrap_or(Sequence(u64::MAX))))
+            },
+        )
     }
 }

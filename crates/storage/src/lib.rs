@@ -41,4 +41,4 @@ pub use health::{is_disk_failure, report_slow_opening, report_unusable_disk};
 pub use index::Partition;
 pub use options::StoreOptions;
 pub use piece::{PartId, Piece, PieceError, PieceInfo, PutCause, VerifiedChunks};
-pub use store::{OpenedFragment, PieceStore, SlotFragment, StoreStatistics};
+pub use store::{OpenedFragment, PieceFilter, PieceStore, SlotFragment, StoreStatistics};

@@ -1,6 +1,7 @@
 //! The public interface of the piece store.
 
 mod cached_reads;
+mod comparison;
 
 use std::collections::BTreeMap;
 use std::io;
@@ -12,6 +13,7 @@ use futures::future::{try_join, try_join_all};
 use itertools::Itertools;
 use parking_lot::MutexGuard;
 use piecelog_proto::checksum::{CHUNK_BYTES, compute_checksum};
+use piecelog_proto::comparison::PieceRange;
 use piecelog_proto::disks::{DiskStatus, WriteCause};
 use piecelog_proto::shard::ChunkRanges;
 use piecelog_proto::storage::{Fragment, FragmentStatus};
@@ -21,6 +23,7 @@ use piecelog_proto::{
 use piecelog_runtime::{DataSource, Environment, Task};
 use tokio::time::Instant;
 
+pub use self::comparison::PieceFilter;
 use crate::catalog::{
     Catalog, ContainerState, ITEMS_PER_LOCK, SharedCatalog, count_used_bytes, list_containers,
 };
@@ -330,7 +333,7 @@ impl PieceStore {
         max_count: usize,
     ) -> Vec<PieceInfo> {
         let catalog = self.catalog.lock();
-        let pieces = catalog.index().iterate_group(storage_group, after);
+        let pieces = catalog.index().iterate_group(storage_group, PieceRange::from_start(after));
         pieces.take(max_count).map(|piece| piece.info).collect()
     }
 
@@ -342,7 +345,7 @@ impl PieceStore {
         max_count: usize,
     ) -> Vec<PieceId> {
         let catalog = self.catalog.lock();
-        let parts = catalog.index().iterate_partition(partition, after);
+        let parts = catalog.index().iterate_partition(partition, PieceRange::from_start(after));
         parts.take(max_count).map(|part| part.info.id).collect()
     }
 
