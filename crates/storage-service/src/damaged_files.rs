@@ -13,13 +13,12 @@ use super::reclamation::query_piece_states;
 
 /// The store finds such files when it opens a disk, which can be long after the start.
 pub async fn release_damaged_files(node: &StorageNode, first_epoch: Epoch) {
-    let mut disk_count = 0;
-    loop {
-        let old_disk_count = std::mem::replace(&mut disk_count, node.store.count_open_disks());
-        if disk_count != old_disk_count && node.store.has_lost_pieces() {
+    let mut disk_openings = node.store.subscribe_disk_openings();
+    disk_openings.mark_changed();
+    while disk_openings.changed().await.is_ok() {
+        if node.store.has_lost_pieces() {
             release_when_caught_up(node, first_epoch).await;
         }
-        tokio::time::sleep(node.options.comparison_interval).await;
     }
 }
 

@@ -88,7 +88,8 @@ impl RoundPacer {
 
 /// Returns the time until the next backstop scan, whose mean cost does not grow with the store.
 fn choose_scan_interval(node: &StorageNode) -> Duration {
-    let duration = SCAN_INTERVAL_PER_PIECE.mul_f64(node.store.get_statistics().piece_count as f64);
+    let duration =
+        SCAN_INTERVAL_PER_PIECE.mul_f64(node.store.estimate_statistics().piece_count as f64);
     node.environment.add_jitter(duration.max(node.options.full_comparison_interval))
 }
 

@@ -13,8 +13,9 @@ use std::sync::Arc;
 use piecelog_runtime::{File, OpenMode};
 use piecelog_segment::{build_numbered_path, parse_numbers, read_with_retries};
 
-use crate::catalog::{ContainerState, SharedCatalog, list_containers};
+use crate::catalog::{ContainerState, SharedCatalog};
 use crate::disk::{ContainerName, Disk};
+use crate::inventory::list_unsettled_containers;
 
 const RETIRED_EXTENSION: &str = "retired";
 /// The unit in which a file is read and kept allocated. Bad sectors tend to be adjacent.
@@ -26,13 +27,13 @@ pub(crate) async fn check_suspect_containers(
     disk: &Arc<Disk>,
     catalog: &SharedCatalog,
 ) -> io::Result<()> {
-    for (id, container) in list_containers(catalog, disk) {
+    for (id, container) in list_unsettled_containers(catalog, disk) {
         if container.is_unrecoverable {
-            catalog.lock().containers.entry(id).and_modify(|container| {
-                if container.state == ContainerState::Closed {
-                    container.state = ContainerState::Failed;
-                }
-            });
+            if let Some(container) = catalog.lock().containers.get_mut(&id)
+                && container.state == ContainerState::Closed
+            {
+                container.state = ContainerState::Failed;
+            }
         } else if container.is_suspect && container.state == ContainerState::Closed {
             let file = disk.open_uncached_file(&disk.build_path(container.name)).await?;
             let has_bad_sector = scan_file(disk, &*file).await?.is_some();

@@ -8,16 +8,18 @@ use std::sync::Arc;
 use std::time::Duration;
 use std::{fmt, io};
 
-use parking_lot::{Mutex, MutexGuard};
+use parking_lot::Mutex;
 use piecelog_proto::checksum::CHUNK_BYTES;
 use piecelog_proto::shard::ChunkRanges;
 use piecelog_proto::{PieceId, StorageGroupId};
 use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
 use tokio::sync::Mutex as AsyncMutex;
 use tokio::time::Instant;
 
 use crate::disk::{ContainerKind, ContainerName, Disk};
 use crate::index::{ContainerId, PieceIndex, StoredPiece};
+use crate::inventory::ContainerTable;
 use crate::piece::{PartId, PieceInfo, count_retained_bytes};
 use crate::segment::record::{compute_record_length, compute_stored_bytes};
 use crate::volume::layout::Layout;
@@ -111,7 +113,7 @@ impl Container {
 #[derive(Default)]
 pub(crate) struct Catalog {
     index: PieceIndex,
-    pub containers: BTreeMap<ContainerId, Container>,
+    pub containers: ContainerTable,
     /// The layout of each volume.
     layouts: FxHashMap<ContainerId, Layout>,
     /// The dead chunks of large pieces in segments. They only count as garbage. The cleaner moves
@@ -124,32 +126,6 @@ pub(crate) struct Catalog {
     pub piece_bytes: u64,
     /// The space of the pieces of each storage group that has any.
     pub group_bytes: BTreeMap<StorageGroupId, u64>,
-}
-
-/// Returns a copy of the containers of `disk`. A large disk has over 100,000, so it takes the lock
-/// once per page.
-pub(crate) fn list_containers(
-    catalog: &SharedCatalog,
-    disk: &Arc<Disk>,
-) -> Vec<(ContainerId, Container)> {
-    let (mut containers, mut next_id) = (Vec::new(), Some(ContainerId(0)));
-    while let Some(first_id) = next_id {
-        let catalog = catalog.lock();
-        let mut entries = catalog.containers.range(first_id..);
-        let page = entries.by_ref().take(ITEMS_PER_LOCK);
-        let page = page.filter(|(_, container)| Arc::ptr_eq(&container.disk, disk));
-        containers.extend(page.map(|(&id, container)| (id, container.clone())));
-        next_id = entries.next().map(|(&id, _)| id);
-        MutexGuard::unlock_fair(catalog);
-    }
-    containers
-}
-
-/// Returns the space of the containers and free files of `disk`.
-pub(crate) fn count_used_bytes(catalog: &SharedCatalog, disk: &Arc<Disk>) -> u64 {
-    let lengths =
-        list_containers(catalog, disk).into_iter().map(|(_, container)| container.allocated_bytes);
-    lengths.sum::<u64>() + disk.directory.count_free_bytes()
 }
 
 impl Catalog {
@@ -280,15 +256,18 @@ impl Catalog {
     /// `chunks` are those of the whole piece. Their translation to the stripes of a shard must happen
     /// under the lock, because a copy can replace the shard at any time.
     pub fn release_chunks(&mut self, id: PieceId, chunks: &ChunkRanges) {
-        for piece in Vec::from_iter(self.index.list_parts(id)) {
-            let min_bytes = self.get_disk(&piece).options.min_volume_piece_bytes;
+        for piece in SmallVec::<[_; 1]>::from_iter(self.index.list_parts(id)) {
             if self.layouts.contains_key(&piece.location.container)
-                || u64::from(piece.info.length) >= min_bytes
+                || u64::from(piece.info.length)
+                    >= self.get_disk(&piece).options.min_volume_piece_bytes
             {
                 let stripes = piece.info.shard.map(|shard| shard.list_covered_stripes(chunks));
-                self.account_piece(&piece, -1);
+                let old_sizes = self.measure_piece(&piece);
                 self.mark_released(&piece, stripes.as_ref().unwrap_or(chunks));
-                self.account_piece(&piece, 1);
+                let sizes = self.measure_piece(&piece);
+                if sizes != old_sizes {
+                    self.account_bytes(&piece, [0, 1].map(|index| sizes[index] - old_sizes[index]));
+                }
             }
         }
     }
@@ -330,9 +309,17 @@ impl Catalog {
 
     /// Adds `piece` to the totals if `sign` is 1, and subtracts it if `sign` is -1.
     fn account_piece(&mut self, piece: &StoredPiece, sign: i64) {
-        let (length, stored_bytes) = match self.layouts.get_mut(&piece.location.container) {
+        if let Some(layout) = self.layouts.get_mut(&piece.location.container) {
+            layout.set_indexed(piece, sign > 0);
+        }
+        self.account_bytes(piece, self.measure_piece(piece).map(|size| sign * size));
+        self.piece_count = self.piece_count.strict_add_signed(sign);
+    }
+
+    /// Returns the length of `piece` without its released chunks, and the space that it takes.
+    fn measure_piece(&self, piece: &StoredPiece) -> [i64; 2] {
+        let (length, stored_bytes) = match self.layouts.get(&piece.location.container) {
             Some(layout) => {
-                layout.set_indexed(piece, sign > 0);
                 let length = layout.count_retained_bytes(piece);
                 (length, u64::from(length).next_multiple_of(CHUNK_BYTES as u64).max(1))
             }
@@ -344,15 +331,19 @@ impl Catalog {
                 (length, compute_stored_bytes(length))
             }
         };
+        [length.into(), stored_bytes as i64]
+    }
+
+    /// Adds a change of the result of [`Self::measure_piece`] to the totals.
+    fn account_bytes(&mut self, piece: &StoredPiece, [length, stored_bytes]: [i64; 2]) {
         let live_bytes = &mut self.get_container_mut(piece.location.container).live_bytes;
-        *live_bytes = live_bytes.strict_add_signed(sign * stored_bytes as i64);
+        *live_bytes = live_bytes.strict_add_signed(stored_bytes);
         let group_bytes = self.group_bytes.entry(piece.info.storage_group).or_default();
-        *group_bytes = group_bytes.strict_add_signed(sign * stored_bytes as i64);
+        *group_bytes = group_bytes.strict_add_signed(stored_bytes);
         if *group_bytes == 0 {
             self.group_bytes.remove(&piece.info.storage_group);
         }
-        self.piece_count = self.piece_count.strict_add_signed(sign);
-        self.piece_bytes = self.piece_bytes.strict_add_signed(sign * i64::from(length));
+        self.piece_bytes = self.piece_bytes.strict_add_signed(length);
     }
 
     /// Does nothing if the piece has been moved, replaced or deleted since it was read.

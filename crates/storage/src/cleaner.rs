@@ -11,10 +11,12 @@ use piecelog_proto::disks::WriteCause;
 use tokio::time::sleep;
 
 use crate::appender::{Appender, Destination, Integrity, Priority};
-use crate::catalog::{Container, ITEMS_PER_LOCK, SharedCatalog, list_containers};
+use crate::catalog::{Container, ITEMS_PER_LOCK, SharedCatalog};
 use crate::cleaning_policy::{select_destination, select_victims};
 use crate::disk::Disk;
 use crate::index::{ContainerId, StoredPiece};
+use crate::inventory::list_unsettled_containers;
+use crate::maintenance_timer::wait_for_maintenance;
 use crate::reader::{ReadSource, read_pieces};
 use crate::segment::recovery::read_footer;
 
@@ -38,7 +40,7 @@ impl Cleaner {
         loop {
             if self.disk.health.has_failed() || self.clean_containers(&mut appender).await == 0 {
                 appender.volumes.release_unused_space().await;
-                sleep(self.disk.options.maintenance_interval).await;
+                wait_for_maintenance(&self.disk, self.disk.options.maintenance_interval).await;
             }
         }
     }
@@ -46,7 +48,7 @@ impl Cleaner {
     /// Cleans the containers that are due, and returns how many of them became empty.
     async fn clean_containers(&self, appender: &mut Appender) -> usize {
         let (disk, mut emptied_count) = (&self.disk, 0);
-        let containers = list_containers(&self.catalog, disk);
+        let containers = list_unsettled_containers(&self.catalog, disk);
         for (id, victim) in select_victims(containers, &disk.options, disk.get_free_bytes()) {
             if let Err(error) = self.clean_container(appender, id, &victim).await {
                 tracing::warn!(%disk, ?victim.name, %error, "failed to clean a file");

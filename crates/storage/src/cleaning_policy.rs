@@ -13,6 +13,7 @@ use crate::StoreOptions;
 use crate::appender::Destination;
 use crate::catalog::{Container, ContainerState};
 use crate::index::{ContainerId, StoredPiece};
+use crate::inventory::Inventory;
 use crate::segment::record::compute_stored_bytes;
 
 /// Moving pieces adds padding, so less garbage than this cannot be reclaimed.
@@ -22,27 +23,25 @@ const MAX_VICTIM_COUNT: usize = 16;
 
 type Containers = [(ContainerId, Container)];
 
-fn iterate_sealed_volumes(
-    containers: &Containers,
-) -> impl Iterator<Item = &(ContainerId, Container)> {
-    let now = Instant::now();
-    containers.iter().filter(move |(_, container)| {
-        container.is_volume() && container.is_reusable() && container.retry_time <= now
-    })
-}
+/// Whether the volume has enough allocated dead space, and its garbage. Higher is better.
+pub(crate) type ReuseRank = (bool, u64);
+/// Whether the volume has pieces, and its slack. Lower is better.
+pub(crate) type TrimRank = (bool, Reverse<u64>);
 
 /// Prefers dead space that is still allocated, because an fsync that allocates blocks is slower.
-pub(crate) fn select_reusable_volume(
-    containers: &Containers,
-    options: &StoreOptions,
-) -> Option<ContainerId> {
+pub(crate) fn rank_for_reuse(volume: &Container) -> Option<ReuseRank> {
+    let (options, garbage_bytes) = (&volume.disk.options, volume.count_garbage_bytes());
     let min_bytes = (options.volume_bytes as f64 * options.min_reusable_share) as u64;
-    let candidates = iterate_sealed_volumes(containers)
-        .filter(|(_, volume)| volume.count_garbage_bytes() >= min_bytes);
-    let rate_volume = |volume: &Container| {
-        (volume.count_slack_bytes() >= min_bytes, volume.count_garbage_bytes())
-    };
-    candidates.max_by_key(|(_, volume)| rate_volume(volume)).map(|&(id, _)| id)
+    (garbage_bytes >= min_bytes).then_some((volume.count_slack_bytes() >= min_bytes, garbage_bytes))
+}
+
+pub(crate) fn select_reusable_volume(inventory: &Inventory) -> Option<ContainerId> {
+    inventory.reusable_volumes.last().map(|&(_, id)| id)
+}
+
+pub(crate) fn rank_for_trimming(volume: &Container) -> Option<TrimRank> {
+    let rank = (volume.live_bytes > 0, Reverse(volume.count_slack_bytes()));
+    is_worth_trimming(volume, &volume.disk.options).then_some(rank)
 }
 
 /// Returns the volumes whose dead space should return to the file system, emptiest first.
@@ -50,34 +49,23 @@ pub(crate) fn select_reusable_volume(
 /// The volumes keep the dead space that puts will reuse. Its share of the live bytes rises to
 /// `max_garbage_ratio` as `recent_put_bytes` approaches one volume, and it stays below `free_bytes`.
 pub(crate) fn select_volumes_to_trim(
-    containers: &Containers,
+    inventory: &Inventory,
     options: &StoreOptions,
     recent_put_bytes: u64,
     free_bytes: u64,
 ) -> Vec<ContainerId> {
-    let mut volumes = Vec::from_iter(iterate_sealed_volumes(containers));
-    let live_bytes = volumes.iter().map(|(_, volume)| volume.live_bytes).sum::<u64>() as f64;
+    let live_bytes = inventory.available_live_bytes as f64;
     let activity = (recent_put_bytes as f64 / options.volume_bytes as f64).min(1.0);
     let ratio = activity * options.max_garbage_ratio;
     let max_slack_bytes = ((live_bytes * ratio) as u64 + recent_put_bytes / 4).min(free_bytes);
-    let mut slack_bytes: u64 = volumes.iter().map(|(_, volume)| volume.count_slack_bytes()).sum();
-    volumes.retain(|(_, volume)| is_worth_trimming(volume, options));
-    volumes.sort_by_key(|(_, volume)| (volume.live_bytes > 0, Reverse(volume.count_slack_bytes())));
-    let victims = volumes.into_iter().take(MAX_VICTIM_COUNT).take_while(|(_, volume)| {
+    let mut slack_bytes = inventory.available_slack_bytes;
+    let volumes = inventory.iterate_trimmable().take(MAX_VICTIM_COUNT);
+    let victims = volumes.take_while(|(_, volume_slack_bytes)| {
         let is_needed = slack_bytes > max_slack_bytes;
-        slack_bytes -= volume.count_slack_bytes();
+        slack_bytes -= volume_slack_bytes;
         is_needed
     });
-    victims.map(|&(id, _)| id).collect()
-}
-
-/// Returns the space that [`select_volumes_to_trim`] returns to a full file system.
-pub(crate) fn count_trimmable_bytes(containers: &Containers, options: &StoreOptions) -> u64 {
-    let volumes = iterate_sealed_volumes(containers).map(|(_, volume)| volume);
-    volumes
-        .filter(|volume| is_worth_trimming(volume, options))
-        .map(Container::count_slack_bytes)
-        .sum()
+    victims.map(|(id, _)| id).collect()
 }
 
 /// Trimming writes directories, so it must free clearly more than those, which follow the live bytes.

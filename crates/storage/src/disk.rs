@@ -17,6 +17,7 @@ use tokio::sync::Semaphore;
 use crate::fifo_cache::FifoCache;
 use crate::health::DiskHealth;
 use crate::readahead::Readahead;
+use crate::maintenance_timer::MaintenanceTimer;
 use crate::scheduler::DiskScheduler;
 use crate::volume::files::VolumeFiles;
 use crate::volume::reader::RowCache;
@@ -54,6 +55,7 @@ pub(crate) struct Disk {
     pub scan_permits: Semaphore,
     pub scheduler: DiskScheduler,
     pub health: DiskHealth,
+    pub maintenance_timer: MaintenanceTimer,
     pub volume_counters: Mutex<VolumeCounters>,
     /// The space that images may take beyond that of other puts: one volume, or 1/32 of a small disk.
     image_reserve_bytes: u64,
@@ -108,6 +110,7 @@ impl Disk {
             readahead: Readahead::default(),
             scheduler: DiskScheduler::new(),
             health: DiskHealth::default(),
+            maintenance_timer: MaintenanceTimer::new(),
             volume_counters: Mutex::default(),
             written_bytes: Default::default(),
             free_bytes: AtomicI64::new(0),

@@ -23,6 +23,8 @@ mod disk_set;
 mod fifo_cache;
 mod health;
 mod index;
+mod inventory;
+mod maintenance_timer;
 mod options;
 mod piece;
 mod readahead;

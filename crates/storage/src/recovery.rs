@@ -7,9 +7,10 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use futures::{StreamExt, stream};
 
-use crate::catalog::{ContainerState, SharedCatalog, count_used_bytes};
+use crate::catalog::{ContainerState, SharedCatalog};
 use crate::disk::{ContainerKind, ContainerName, Disk};
 use crate::index::{Location, StoredPiece};
+use crate::inventory::count_used_bytes;
 use crate::reader::{ReadSource, read_pieces};
 use crate::segment::recovery::read_segment;
 use crate::volume::layout::Layout;
@@ -17,7 +18,7 @@ use crate::volume::lifecycle::OwnedVolume;
 use crate::volume::recovery::VolumeLoader;
 use crate::volume::state::Volume;
 
-const MAX_CONCURRENT_CONTAINER_COUNT: usize = 8;
+const MAX_CONCURRENT_CONTAINER_COUNT: usize = 32;
 const MAX_PENDING_PIECE_COUNT: usize = 1 << 20;
 /// Other tasks run after this many insertions into the index.
 const INSERTIONS_PER_STEP: usize = 4096;
@@ -47,9 +48,9 @@ pub(crate) async fn recover_disk(
     catalog: &SharedCatalog,
     step_count: &AtomicU64,
 ) -> io::Result<Vec<OwnedVolume>> {
-    let reads: Vec<_> = names.iter().map(|&name| read_container(disk, name)).collect();
-    let contents = stream::iter(reads).buffered(MAX_CONCURRENT_CONTAINER_COUNT);
-    let mut contents = contents.zip(stream::iter(names));
+    let reads =
+        stream::iter(names).map(|name| async move { (read_container(disk, name).await, name) });
+    let mut contents = reads.buffered(MAX_CONCURRENT_CONTAINER_COUNT);
     let mut recovery = Recovery {
         catalog,
         step_count,

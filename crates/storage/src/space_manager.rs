@@ -8,15 +8,14 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
 use piecelog_proto::disks::WriteCause;
-use tokio::time::sleep;
 
 use crate::bad_sectors::{check_suspect_containers, retire_container, shrink_retired_files};
-use crate::catalog::{ContainerState, SharedCatalog, count_used_bytes, list_containers};
-use crate::cleaning_policy::{
-    count_trimmable_bytes, select_empty_containers, select_volumes_to_trim,
-};
+use crate::catalog::{ContainerState, SharedCatalog};
+use crate::cleaning_policy::{select_empty_containers, select_volumes_to_trim};
 use crate::disk::{Disk, RESERVED_FILE_COUNT};
 use crate::index::ContainerId;
+use crate::inventory::{count_used_bytes, list_unsettled_containers, read_inventory};
+use crate::maintenance_timer::wait_for_maintenance;
 use crate::volume::lifecycle::OwnedVolume;
 
 /// A disk with at most this many segments gains nothing from cleaning, so it needs no reserve.
@@ -45,7 +44,7 @@ impl SpaceManager {
         let mut samples = VecDeque::from(vec![0; sample_count as usize]);
         let measure = async {
             loop {
-                sleep(options.maintenance_interval).await;
+                wait_for_maintenance(&self.disk, options.maintenance_interval).await;
                 let put_bytes = self.disk.count_put_bytes();
                 samples.push_back(put_bytes);
                 self.recent_put_bytes.store(put_bytes - samples.pop_front().unwrap_or(0), Relaxed);
@@ -54,7 +53,7 @@ impl SpaceManager {
         };
         let release = async {
             loop {
-                sleep(options.maintenance_interval).await;
+                wait_for_maintenance(&self.disk, options.maintenance_interval).await;
                 if !self.disk.health.has_failed() {
                     self.report_failure(self.manage_segment_files().await);
                     self.report_failure(self.trim_volumes().await);
@@ -63,7 +62,7 @@ impl SpaceManager {
         };
         let isolate = async {
             loop {
-                sleep(BAD_SECTOR_INTERVAL).await;
+                wait_for_maintenance(&self.disk, BAD_SECTOR_INTERVAL).await;
                 if !self.disk.health.has_failed() {
                     self.report_failure(self.isolate_bad_sectors().await);
                 }
@@ -90,22 +89,22 @@ impl SpaceManager {
     }
 
     async fn measure_space(&self) -> io::Result<()> {
-        let mut containers = list_containers(&self.catalog, &self.disk);
+        let mut containers = list_unsettled_containers(&self.catalog, &self.disk);
         containers.retain(|(_, container)| container.is_allocation_stale);
         for (id, container) in containers {
-            self.catalog
-                .lock()
-                .containers
-                .entry(id)
-                .and_modify(|container| container.is_allocation_stale = false);
+            if let Some(container) = self.catalog.lock().containers.get_mut(&id) {
+                container.is_allocation_stale = false;
+            }
             let result = self.disk.read_allocated_bytes(container.name).await;
-            self.catalog.lock().containers.entry(id).and_modify(|container| match result {
-                Ok(allocated_bytes) => container.allocated_bytes = allocated_bytes,
-                Err(_) => container.is_allocation_stale = true,
-            });
+            if let Some(container) = self.catalog.lock().containers.get_mut(&id) {
+                match result {
+                    Ok(allocated_bytes) => container.allocated_bytes = allocated_bytes,
+                    Err(_) => container.is_allocation_stale = true,
+                }
+            }
         }
-        let containers = list_containers(&self.catalog, &self.disk);
-        let trimmable_bytes = count_trimmable_bytes(&containers, &self.disk.options);
+        let trimmable_bytes =
+            read_inventory(&self.catalog, &self.disk, |inventory| inventory.trimmable_bytes);
         let result =
             self.disk.measure_free_space(count_used_bytes(&self.catalog, &self.disk)).await;
         self.disk.set_trimmable_bytes(trimmable_bytes);
@@ -113,12 +112,12 @@ impl SpaceManager {
     }
 
     async fn trim_volumes(&self) -> io::Result<()> {
-        let containers = list_containers(&self.catalog, &self.disk);
         let (recent_put_bytes, free_bytes) =
             (self.recent_put_bytes.load(Relaxed), self.disk.get_free_bytes());
-        for id in
-            select_volumes_to_trim(&containers, &self.disk.options, recent_put_bytes, free_bytes)
-        {
+        let victims = read_inventory(&self.catalog, &self.disk, |inventory| {
+            select_volumes_to_trim(inventory, &self.disk.options, recent_put_bytes, free_bytes)
+        });
+        for id in victims {
             if !self.discard_if_empty(id).await?
                 && let Some(volume) = OwnedVolume::acquire(&self.catalog, id, false).await?
             {
@@ -132,7 +131,7 @@ impl SpaceManager {
     /// empty in bursts, and deleting a file and writing a new one both delay fsyncs.
     async fn manage_segment_files(&self) -> io::Result<()> {
         let Disk { options, directory, scheduler, .. } = &*self.disk;
-        let containers = list_containers(&self.catalog, &self.disk);
+        let containers = list_unsettled_containers(&self.catalog, &self.disk);
         for id in select_empty_containers(&containers, options) {
             self.discard_if_empty(id).await?;
         }

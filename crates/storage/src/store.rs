@@ -24,11 +24,11 @@ use piecelog_runtime::{DataSource, Environment, Task};
 use tokio::time::Instant;
 
 pub use self::comparison::PieceFilter;
-use crate::catalog::{
-    Catalog, ContainerState, ITEMS_PER_LOCK, SharedCatalog, count_used_bytes, list_containers,
-};
+use crate::catalog::{Catalog, ContainerState, ITEMS_PER_LOCK, SharedCatalog};
 use crate::disk::Disk;
 use crate::disk_set::DiskSet;
+use crate::index::ContainerId;
+use crate::inventory::{list_unsettled_containers, read_inventory};
 use crate::reader::{ReadError, ReadSource, SpanRead, open_span, read_pieces, read_spans};
 use crate::verification::verify_piece;
 use crate::{
@@ -377,20 +377,22 @@ impl PieceStore {
     /// Returns whether corruption has destroyed the IDs of some pieces, so that listings are
     /// incomplete. It stays true, also across restarts, until [`Self::clear_lost_pieces`].
     pub fn has_lost_pieces(&self) -> bool {
-        self.catalog
-            .lock()
-            .containers
-            .values()
-            .any(|container| container.state == ContainerState::Damaged)
+        !self.list_damaged_containers().is_empty()
     }
 
     /// Lets the cleaner discard the damaged containers, once the node has all of its live pieces.
     pub fn clear_lost_pieces(&self) {
-        for container in self.catalog.lock().containers.values_mut() {
-            if container.state == ContainerState::Damaged {
-                container.state = ContainerState::Failed;
-            }
+        for id in self.list_damaged_containers() {
+            self.catalog.lock().get_container_mut(id).state = ContainerState::Failed;
         }
+    }
+
+    fn list_damaged_containers(&self) -> Vec<ContainerId> {
+        let disks = self.disks.list_open_disks().into_iter();
+        let containers = disks.flat_map(|disk| list_unsettled_containers(&self.catalog, &disk));
+        let damaged =
+            containers.filter(|(_, container)| container.state == ContainerState::Damaged);
+        damaged.map(|(id, _)| id).collect()
     }
 
     /// Returns the directories of the disks that have belonged to the store, and are not open. Their
@@ -426,17 +428,29 @@ impl PieceStore {
     }
 
     pub fn get_statistics(&self) -> StoreStatistics {
+        self.disks
+            .list_open_disks()
+            .iter()
+            .for_each(|disk| read_inventory(&self.catalog, disk, |_| ()));
+        self.estimate_statistics()
+    }
+
+    /// Like [`Self::get_statistics`], but cheaper. The space may be one `maintenance_interval` old.
+    pub fn estimate_statistics(&self) -> StoreStatistics {
         let disks = self.disks.list_open_disks();
         let sum = |get_value: &dyn Fn(&Arc<Disk>) -> u64| disks.iter().map(get_value).sum();
-        let used_bytes = sum(&|disk| count_used_bytes(&self.catalog, disk));
+        let count_used_bytes = |disk: &Arc<Disk>| {
+            let allocated_bytes =
+                self.catalog.lock().containers.get_inventory(disk).allocated_bytes;
+            allocated_bytes + disk.directory.count_free_bytes()
+        };
+        let used_bytes = sum(&count_used_bytes);
         let free_bytes = sum(&|disk| {
-            let containers = list_containers(&self.catalog, disk);
-            let slack_bytes: u64 =
-                containers.iter().map(|(_, container)| container.count_slack_bytes()).sum();
+            let slack_bytes = self.catalog.lock().containers.get_inventory(disk).slack_bytes;
             if disk.health.has_failed() { 0 } else { disk.get_total_free_bytes() + slack_bytes }
         });
         let capacity_bytes = sum(&|disk| {
-            let total_bytes = count_used_bytes(&self.catalog, disk) + disk.get_total_free_bytes();
+            let total_bytes = count_used_bytes(disk) + disk.get_total_free_bytes();
             // Metadata and a burst of puts can take a store beyond its limit.
             let total_bytes = total_bytes.min(disk.options.capacity_bytes.unwrap_or(u64::MAX));
             // Both terms include the free segment files.

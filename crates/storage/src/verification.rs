@@ -11,10 +11,11 @@ use std::time::Duration;
 use rustc_hash::FxHashSet;
 use tokio::time::{Instant, sleep};
 
-use crate::catalog::{Container, ContainerState, SharedCatalog, list_containers};
+use crate::catalog::{Container, ContainerState, SharedCatalog};
 use crate::disk::{Disk, is_out_of_resources};
 use crate::health::mark_pieces;
 use crate::index::ContainerId;
+use crate::inventory::{list_container_names, read_inventory};
 use crate::reader::{ReadError, ReadSource, read_pieces};
 use crate::segment::recovery::verify_segment;
 use crate::volume::recovery::VolumeLoader;
@@ -22,6 +23,8 @@ use crate::{PartId, Piece, PieceError};
 
 /// The interval at which a disk's directory is compared with the catalog.
 const LISTING_INTERVAL: Duration = Duration::from_secs(10);
+/// With many files, the interval is this much for each, which takes about 0.2% of a core.
+const LISTING_INTERVAL_PER_FILE: Duration = Duration::from_micros(500);
 
 /// See [`crate::PieceStore::verify_piece`].
 pub(crate) async fn verify_piece(
@@ -107,7 +110,8 @@ fn has_stable_metadata(container: &Container) -> bool {
 pub(crate) async fn monitor_containers(disk: Arc<Disk>, catalog: SharedCatalog) {
     let detect = async {
         loop {
-            sleep(LISTING_INTERVAL).await;
+            let file_count = read_inventory(&catalog, &disk, |inventory| inventory.container_count);
+            sleep(LISTING_INTERVAL.max(LISTING_INTERVAL_PER_FILE * file_count as u32)).await;
             if find_deleted_files(&disk, &catalog).await.is_err() {
                 disk.health.request_probe();
             }
@@ -126,11 +130,11 @@ pub(crate) async fn monitor_containers(disk: Arc<Disk>, catalog: SharedCatalog) 
 /// A container's file exists for as long as the catalog has it, so one that the catalog has before and
 /// after the listing must be in that.
 async fn find_deleted_files(disk: &Arc<Disk>, catalog: &SharedCatalog) -> io::Result<()> {
-    let (containers, directory) = (list_containers(catalog, disk), disk.directory.path());
+    let (containers, directory) = (list_container_names(catalog, disk), disk.directory.path());
     let names = disk.environment.file_system().list_directory(directory).await?;
     let paths = FxHashSet::from_iter(names.into_iter().map(|name| directory.join(name)));
-    for (id, container) in containers {
-        if !paths.contains(&disk.build_path(container.name)) {
+    for (id, name) in containers {
+        if !paths.contains(&disk.build_path(name)) {
             catalog.lock().mark_unrecoverable(id, &"it has been deleted");
         }
     }

@@ -35,6 +35,7 @@ enum Bug {
     SkipsWithoutProof,
     NeverSkipsOrphans,
     ReplacesShardOfOtherSlot,
+    DigestsOwnPartsOfAllSlots,
     IgnoresAbsentDisk,
     ForgetsAbsentDiskEarly,
 }
@@ -120,7 +121,13 @@ impl EpochModel {
             listings[id.0 as usize] = self.request_listing(state, id);
         }
         let has_target = has_expected_part(state, member);
-        if !has_target && holder != member && !state.node(holder).parts.is_empty() {
+        // The digest of a range with one piece is the number of its parts.
+        let own_digest = match self.has_bug(Bug::DigestsOwnPartsOfAllSlots) {
+            true => state.node(member).parts.len(),
+            false => usize::from(has_target),
+        };
+        let is_listed = ![0, own_digest].contains(&state.node(holder).parts.len());
+        if !has_target && holder != member && is_listed {
             self.repair_piece(state, member, holder, silent_node)?;
         }
         let is_partial = self.has_bug(Bug::CoversOnlyNewestEpoch);

@@ -56,7 +56,7 @@ async fn wait_for_voters(node: &StorageNode, group: GroupId) -> LogEpoch {
 
 /// A drain ends only when its node is empty.
 fn can_keep_dead_data(node: &StorageNode) -> bool {
-    let (statistics, map) = (node.store.get_statistics(), node.cluster_router.get_map());
+    let (statistics, map) = (node.store.estimate_statistics(), node.cluster_router.get_map());
     statistics.free_bytes > statistics.capacity_bytes / 100 * MIN_FREE_PERCENT
         && map.nodes.get(&node.id).is_some_and(|info| info.state == NodeState::Active)
 }

@@ -12,10 +12,11 @@ use piecelog_runtime::{Task, Writeback};
 use super::lifecycle::OwnedVolume;
 use crate::Piece;
 use crate::appender::Integrity;
-use crate::catalog::{SharedCatalog, list_containers};
+use crate::catalog::SharedCatalog;
 use crate::cleaning_policy::select_reusable_volume;
 use crate::disk::{Disk, is_out_of_space};
 use crate::index::StoredPiece;
+use crate::inventory::read_inventory;
 
 /// A writer without puts keeps its volumes while less than this share of one is dead space.
 const MAX_IDLE_SLACK_SHARE: f64 = 0.1;
@@ -105,7 +106,7 @@ impl VolumeAppender {
 
 /// Reopens the volume with the most dead space, or creates one if none has enough.
 async fn open_volume(disk: Arc<Disk>, catalog: SharedCatalog) -> io::Result<OwnedVolume> {
-    while let Some(id) = select_reusable_volume(&list_containers(&catalog, &disk), &disk.options) {
+    while let Some(id) = read_inventory(&catalog, &disk, select_reusable_volume) {
         let catalog = catalog.clone();
         let acquisition = async move { OwnedVolume::acquire(&catalog, id, true).await };
         match disk.environment.spawn_computation(acquisition).await {
