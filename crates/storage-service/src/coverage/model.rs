@@ -35,7 +35,7 @@ enum Bug {
     SkipsWithoutProof,
     NeverSkipsOrphans,
     ReplacesShardOfOtherSlot,
-    DigestsOwnPartsOfAllSlots,
+    DigestOmitsEarlierSlots,
     IgnoresAbsentDisk,
     ForgetsAbsentDiskEarly,
 }
@@ -122,11 +122,13 @@ impl EpochModel {
         }
         let has_target = has_expected_part(state, member);
         // The digest of a range with one piece is the number of its parts.
-        let own_digest = match self.has_bug(Bug::DigestsOwnPartsOfAllSlots) {
-            true => state.node(member).parts.len(),
-            false => usize::from(has_target),
+        let holder_digest = match self.has_bug(Bug::DigestOmitsEarlierSlots) {
+            true => usize::from(
+                group.current.members.contains(&holder) && has_expected_part(state, holder),
+            ),
+            false => state.node(holder).parts.len(),
         };
-        let is_listed = ![0, own_digest].contains(&state.node(holder).parts.len());
+        let is_listed = ![0, usize::from(has_target)].contains(&holder_digest);
         if !has_target && holder != member && is_listed {
             self.repair_piece(state, member, holder, silent_node)?;
         }

@@ -75,7 +75,7 @@ fn every_planted_bug_is_detected() {
         (CODED, Bug::SkipsWithoutProof),
         (CODED, Bug::NeverSkipsOrphans),
         (SLOT_CHANGES, Bug::ReplacesShardOfOtherSlot),
-        (SLOT_CHANGES, Bug::DigestsOwnPartsOfAllSlots),
+        (REPLICATED, Bug::DigestOmitsEarlierSlots),
         (ABSENT_DISKS, Bug::IgnoresAbsentDisk),
         (ABSENT_DISKS, Bug::ForgetsAbsentDiskEarly),
     ] {
