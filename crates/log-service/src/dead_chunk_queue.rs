@@ -69,10 +69,14 @@ impl DeadChunkQueue {
             if page.has_more {
                 break;
             }
-            let groups = batch.chunk_by(|left, right| left.storage_group == right.storage_group);
-            for pieces in groups {
-                if request.storage_groups.binary_search(&pieces[0].storage_group).is_ok() {
-                    page.pieces.extend_from_slice(pieces);
+            // In a large cluster, a reader has few of the groups of a batch.
+            let mut pieces = batch.as_slice();
+            for &id in &request.storage_groups {
+                if pieces.first().is_some_and(|first| first.storage_group <= id) {
+                    let start = pieces.partition_point(|piece| piece.storage_group < id);
+                    let end = pieces.partition_point(|piece| piece.storage_group <= id);
+                    page.pieces.extend_from_slice(&pieces[start..end]);
+                    pieces = &pieces[end..];
                 }
             }
             page.next_cursor.batch_index += 1;

@@ -32,7 +32,7 @@ pub struct ReportLogLoad {
     pub index_share: f64,
 }
 
-/// Each storage node sends it to the root leader about once a second.
+/// Each storage node sends it to the root leader about once a second while its usage changes.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReportUsage {
     pub node: NodeId,
@@ -94,10 +94,11 @@ pub struct Heartbeat {
     pub format_version: u32,
 }
 
-/// Returns an update as soon as the recipient has one, or `None` after a heartbeat interval.
+/// Returns an update as soon as the recipient has one, or `None` after `poll_timeout`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct WaitForMapUpdate {
     pub known_version: u64,
+    pub poll_timeout: std::time::Duration,
 }
 
 /// A linearizable read from the root group.

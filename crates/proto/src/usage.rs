@@ -10,7 +10,7 @@ use crate::storage::MIN_FREE_SHARE;
 /// The number of reports, about one a second, over which rates are computed.
 pub const WINDOW_REPORT_COUNT: usize = 20;
 
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct NodeUsage {
     /// The space that pieces could occupy on the disks that work.
     pub capacity_bytes: u64,

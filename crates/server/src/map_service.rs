@@ -1,6 +1,6 @@
 //! Keeps the node's cluster map current and durable, and serves it to others.
 //!
-//! Each node sends heartbeats to the root leader, and between them waits at the leader for map
+//! Each node sends heartbeats to the root leader, and keeps one long poll there for map
 //! updates, which hold only what changed. The traffic is therefore linear in the number of nodes.
 //! While the root is unavailable, the failing heartbeats make the router ask other nodes.
 
@@ -12,10 +12,12 @@ use std::time::Duration;
 use piecelog_proto::cluster::{Endpoint, MapUpdate, NodeHealth, NodeInfo, NodeState};
 use piecelog_proto::control::{ExchangeAddresses, Heartbeat, WaitForMapUpdate};
 use piecelog_proto::membership::GetMapUpdate;
+use piecelog_proto::publication::MAX_POLL_TIMEOUT;
 use piecelog_proto::{ErrorKind, FORMAT_VERSION, GroupId, RpcError};
-use piecelog_rpc::Router;
+use piecelog_rpc::{ClusterRouter, Router};
+use piecelog_runtime::Task;
 use piecelog_service::{CALL_TIMEOUT, NodeContext};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::NodeError;
 use crate::address_history::AddressHistory;
@@ -26,6 +28,11 @@ use crate::data_directories::DataDirectories;
 const UPDATE_SPACING_PER_NODE: Duration = Duration::from_micros(200);
 const WARNING_INTERVAL: Duration = Duration::from_secs(30);
 const MAP_STORE_INTERVAL: Duration = Duration::from_millis(250);
+/// The size of the map and the rate of its changes both grow with the number of nodes.
+const MAP_STORE_INTERVAL_PER_NODE: Duration = Duration::from_millis(5);
+
+/// A root leader, and the task that polls it for updates until a poll fails.
+type UpdatePoll = (Endpoint, Task<RpcError>);
 
 pub(crate) struct MapService {
     context: NodeContext,
@@ -74,11 +81,11 @@ impl MapService {
 
     async fn wait_for_update(
         self: Arc<Self>,
-        WaitForMapUpdate { known_version }: WaitForMapUpdate,
+        WaitForMapUpdate { known_version, poll_timeout }: WaitForMapUpdate,
     ) -> Result<Option<MapUpdate>, RpcError> {
         let mut maps = self.context.cluster_router.subscribe_map();
         let newer_map = maps.wait_for(|map| map.version > known_version);
-        let _ = timeout(self.heartbeat_interval, newer_map).await;
+        let _ = timeout(poll_timeout.min(MAX_POLL_TIMEOUT), newer_map).await;
         Ok(self.create_update(known_version))
     }
 
@@ -93,7 +100,7 @@ impl MapService {
         get_health: impl Fn() -> NodeHealth,
     ) -> Result<NodeState, NodeError> {
         let router = &self.context.cluster_router;
-        let mut next_warning_time = Instant::now();
+        let (mut next_warning_time, mut poll) = (Instant::now(), None);
         let successor_address = loop {
             if let Some(address) = self.addresses.find_copy(&router.get_map()) {
                 break address;
@@ -101,12 +108,12 @@ impl MapService {
             let next_time = Instant::now() + self.heartbeat_interval;
             let result = match self.send_heartbeat(Some(get_health())).await {
                 Ok(NodeState::Active | NodeState::Draining { .. }) => {
-                    self.receive_updates(next_time).await
+                    self.follow_updates(&mut poll, next_time).await
                 }
                 Ok(NodeState::Removed) => return Ok(NodeState::Removed),
                 // With a new identity, the node would displace its substitute at the next restart.
-                Ok(NodeState::Lost) => match self.receive_updates(Instant::now()).await {
-                    Ok(()) => match self.find_substitute() {
+                Ok(NodeState::Lost) => match self.fetch_update().await {
+                    Ok(_) => match self.find_substitute() {
                         Some(substitute) => break substitute.address,
                         None => return Ok(NodeState::Lost),
                     },
@@ -124,6 +131,7 @@ impl MapService {
                 break substitute.address;
             }
             if result.is_err() {
+                poll = None;
                 self.offer_map();
             }
             self.is_map_current.store(result.is_ok(), Ordering::Release);
@@ -175,23 +183,48 @@ impl MapService {
         self.context.call_group_directly(GroupId::ROOT, &heartbeat, deadline).await
     }
 
-    async fn receive_updates(&self, end_time: Instant) -> Result<(), RpcError> {
+    fn get_root_leader(&self) -> Result<Endpoint, RpcError> {
         let router = &self.context.cluster_router;
         let leader = router.get_presumed_leader(GroupId::ROOT);
-        let leader = leader.and_then(|node| router.get_endpoint(node)).ok_or(RpcError::StaleMap)?;
-        loop {
-            let map = router.get_map();
-            let request = WaitForMapUpdate { known_version: map.version };
-            let deadline = Instant::now() + 2 * self.heartbeat_interval;
-            let update = router.pool().call(&leader, &request, deadline).await?;
-            if let Some(newer_map) = update.and_then(|update| map.apply_update(update)) {
-                router.install_map(newer_map);
-                sleep(UPDATE_SPACING_PER_NODE * map.nodes.len() as u32).await;
-            }
-            if Instant::now() >= end_time {
-                return Ok(());
-            }
+        leader.and_then(|node| router.get_endpoint(node)).ok_or(RpcError::StaleMap)
+    }
+
+    /// Obtains the map of the root leader, and returns that leader.
+    async fn fetch_update(&self) -> Result<Endpoint, RpcError> {
+        let leader = self.get_root_leader()?;
+        receive_update(&self.context.cluster_router, &leader, self.heartbeat_interval).await?;
+        Ok(leader)
+    }
+
+    /// Succeeds if `poll` follows the root leader until `end_time`. It starts a poll if necessary.
+    async fn follow_updates(
+        &self,
+        poll: &mut Option<UpdatePoll>,
+        end_time: Instant,
+    ) -> Result<(), RpcError> {
+        let leader = self.get_root_leader()?;
+        let (leader, mut task) = match poll.take().filter(|poll| poll.0 == leader) {
+            Some(poll) => poll,
+            None => self.start_poll().await?,
+        };
+        if let Ok(error) = timeout_at(end_time, &mut task).await {
+            return Err(error);
         }
+        *poll = Some((leader, task));
+        Ok(())
+    }
+
+    async fn start_poll(&self) -> Result<UpdatePoll, RpcError> {
+        let (leader, router) = (self.fetch_update().await?, self.context.cluster_router.clone());
+        let polled_node = leader.clone();
+        let receive_updates = async move {
+            loop {
+                if let Err(error) = receive_update(&router, &leader, MAX_POLL_TIMEOUT).await {
+                    return error;
+                }
+            }
+        };
+        Ok((polled_node, self.context.environment.spawn(receive_updates)))
     }
 
     /// Stores each map, so that a restarted node finds its peers without the root group.
@@ -200,11 +233,29 @@ impl MapService {
         loop {
             let map = maps.borrow_and_update().clone();
             let removal = directories.remove_former_identities(self.context.node_id, &map).await;
+            let interval =
+                MAP_STORE_INTERVAL.max(MAP_STORE_INTERVAL_PER_NODE * map.nodes.len() as u32);
             if let Err(error) = directories.store_map(map).await.and(removal) {
                 tracing::warn!(%error, "cannot update the data directory for a new cluster map");
             }
-            sleep(MAP_STORE_INTERVAL).await;
+            sleep(interval).await;
             maps.changed().await.expect("the context keeps the router");
         }
     }
+}
+
+async fn receive_update(
+    router: &ClusterRouter,
+    leader: &Endpoint,
+    poll_timeout: Duration,
+) -> Result<(), RpcError> {
+    let request = WaitForMapUpdate { known_version: router.get_map().version, poll_timeout };
+    let deadline = Instant::now() + 2 * poll_timeout;
+    let update = router.pool().call(leader, &request, deadline).await?;
+    let map = router.get_map();
+    if let Some(newer_map) = update.and_then(|update| map.apply_update(update)) {
+        router.install_map(newer_map);
+        sleep(UPDATE_SPACING_PER_NODE * map.nodes.len() as u32).await;
+    }
+    Ok(())
 }

@@ -4,7 +4,6 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use piecelog_proto::control::ReportUsage;
 use piecelog_proto::repair::{ChangeStorageGroups, StorageCommand};
 use piecelog_proto::{Epoch, GroupId};
 use tokio::time::Instant;
@@ -73,15 +72,6 @@ async fn release_obsolete_data(node: &StorageNode) {
         }
         handover.drop_obsolete_parts(node).await;
         // During a drop, the first pieces of an origin would not be a sample of all.
-        report_usage(node, &mut meter);
+        meter.report_usage(node);
     }
-}
-
-/// A failed report is not repeated, because the next one supersedes it.
-fn report_usage(node: &StorageNode, meter: &mut UsageMeter) {
-    let router = node.cluster_router.clone();
-    let request = ReportUsage { node: node.id, usage: meter.measure_usage(node) };
-    let deadline = Instant::now() + node.options.comparison_interval;
-    let report = async move { router.call_group(GroupId::ROOT, &request, deadline).await.ok() };
-    node.environment.spawn(report).detach();
 }

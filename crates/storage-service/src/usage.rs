@@ -2,22 +2,60 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Weak;
+use std::time::Duration;
 
-use piecelog_proto::StorageGroupId;
+use futures::FutureExt;
+use piecelog_proto::control::ReportUsage;
 use piecelog_proto::disks::WriteCause;
 use piecelog_proto::usage::{NodeUsage, WINDOW_REPORT_COUNT};
+use piecelog_proto::{GroupId, NodeId, StorageGroupId};
+use piecelog_runtime::Task;
+use tokio::time::Instant;
 
 use super::node::StorageNode;
 
 /// The number of pieces from which the shares of the successors of a split group are estimated.
 const SAMPLE_PIECE_COUNT: usize = 1024;
+/// An unchanged report is repeated at this interval, because a root leader forgets it with its term.
+const REPETITION_INTERVAL: Duration = Duration::from_secs(10);
+
+struct Report {
+    usage: NodeUsage,
+    /// The map version and the presumed root leader.
+    context: (u64, Option<NodeId>),
+    time: Instant,
+    /// Returns whether the root leader has answered. `None` once that is known.
+    call: Option<Task<bool>>,
+}
+
 #[derive(Default)]
 pub struct UsageMeter {
     /// The cumulative uploaded and deleted bytes at the latest reports, newest first.
     totals: VecDeque<[u64; 2]>,
+    last_report: Option<Report>,
 }
 
 impl UsageMeter {
+    /// Sends the usage to the root leader, unless that already has it.
+    pub fn report_usage(&mut self, node: &StorageNode) {
+        let (usage, router, time) =
+            (self.measure_usage(node), node.cluster_router.clone(), Instant::now());
+        let context = (router.get_map().version, router.get_presumed_leader(GroupId::ROOT));
+        if let Some(last) = &mut self.last_report
+            && (&last.usage, last.context) == (&usage, context)
+            && time < last.time + REPETITION_INTERVAL
+            && last.call.take().is_none_or(|call| call.now_or_never() == Some(true))
+        {
+            return;
+        }
+        let request = ReportUsage { node: node.id, usage: usage.clone() };
+        let deadline = time + node.options.comparison_interval;
+        let call =
+            async move { router.call_group(GroupId::ROOT, &request, deadline).await.is_ok() };
+        self.last_report =
+            Some(Report { usage, context, time, call: Some(node.environment.spawn(call)) });
+    }
+
     pub fn measure_usage(&mut self, node: &StorageNode) -> NodeUsage {
         let statistics = node.store.get_statistics();
         let writes = node.store.list_disks().into_iter().flat_map(|disk| disk.written_bytes);
