@@ -14,8 +14,7 @@ use piecelog_proto::membership::{
     AdminChange, AdminRevision, ApplyAdminChange, ChangeNode, CreateToken, ListTokens, NodeChange,
     RevokeToken, SetClusterSettings, TokenInfo,
 };
-use piecelog_proto::repair::ChangeStorageGroups;
-use piecelog_proto::{Epoch, Request, RpcError};
+use piecelog_proto::{Request, RpcError};
 use piecelog_rpc::Router;
 
 use super::RootService;
@@ -35,7 +34,7 @@ impl RootService {
         });
         router.add_async_handler(self, Self::receive_log_load);
         router.add_async_handler(self, Self::get_group_assignment);
-        router.add_async_handler(self, Self::change_storage_groups);
+        router.add_async_handler(self, super::storage_batches::change_storage_groups);
         router.add_async_handler(
             self,
             |service, ApplyAdminChange { revision, change }| async move {
@@ -138,16 +137,6 @@ impl RootService {
         GetGroupAssignment { group }: GetGroupAssignment,
     ) -> Result<GroupAssignment, RpcError> {
         self.query_latest(|state| state.membership.get_assignment(group)).await
-    }
-
-    async fn change_storage_groups(
-        self: Arc<Self>,
-        request: ChangeStorageGroups,
-    ) -> Result<Epoch, RpcError> {
-        match self.execute_command(RootCommand::Storage(request.commands)).await? {
-            RootOutput::Epoch(epoch) => Ok(epoch),
-            output => unreachable!("storage commands have the output {output:?}"),
-        }
     }
 
     /// Ends the tokens that an earlier `cluster.token` has signed.

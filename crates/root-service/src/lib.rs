@@ -18,6 +18,7 @@ mod path_requests;
 mod removals;
 mod rename_order;
 mod silent_holders;
+mod storage_batches;
 mod temporary_files;
 pub mod token;
 mod tokens;
@@ -89,6 +90,7 @@ pub struct RootService {
     holder_timers: IdleTimers<u64>,
     recorded_renames: rename_order::RecordedRenames,
     version_hints: version_hints::VersionHints,
+    storage_batches: storage_batches::StorageBatches,
     usage: Mutex<ClusterUsage>,
     log_loads: Mutex<LogLoads>,
     /// What each node has reported in this term. The controller copies it into the map.
@@ -117,6 +119,7 @@ impl RootService {
             holder_timers: IdleTimers::default(),
             recorded_renames: Default::default(),
             version_hints: Default::default(),
+            storage_batches: Default::default(),
             usage: Mutex::default(),
             log_loads: Mutex::default(),
             reported_health: Mutex::default(),

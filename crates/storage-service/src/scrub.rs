@@ -67,6 +67,10 @@ async fn scrub_group(
 pub async fn replace_corrupt_pieces(node: Arc<StorageNode>) {
     loop {
         node.sleep_with_jitter(node.options.comparison_interval).await;
+        // A peer may have skipped such a piece while it was unreadable.
+        for info in node.store.take_readable_parts() {
+            node.stored_piece_log.lock().record_part(info.storage_group, info.get_part_id());
+        }
         let map = node.cluster_router.get_map();
         let mut damaged_groups = BTreeMap::<_, Vec<_>>::new();
         for info in node.store.list_corrupt_pieces() {

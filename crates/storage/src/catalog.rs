@@ -121,6 +121,8 @@ pub(crate) struct Catalog {
     dead_chunks: FxHashMap<PieceId, ChunkRanges>,
     last_container: ContainerId,
     corrupt_pieces: BTreeSet<PartId>,
+    /// The parts that have left `corrupt_pieces` without a put.
+    pub readable_parts: Vec<PieceInfo>,
     pub piece_count: u64,
     /// The total length of the pieces, without released chunks.
     pub piece_bytes: u64,
@@ -377,6 +379,7 @@ impl Catalog {
             && !self.get_disk(piece).health.is_evacuating()
         {
             self.corrupt_pieces.remove(&piece.info.get_part_id());
+            self.readable_parts.push(piece.info);
         }
     }
 

@@ -374,6 +374,11 @@ impl PieceStore {
         self.catalog.lock().list_corrupt_pieces()
     }
 
+    /// Returns the parts that had failed a read, and that have been found intact since the last call.
+    pub fn take_readable_parts(&self) -> Vec<PieceInfo> {
+        std::mem::take(&mut self.catalog.lock().readable_parts)
+    }
+
     /// Returns whether corruption has destroyed the IDs of some pieces, so that listings are
     /// incomplete. It stays true, also across restarts, until [`Self::clear_lost_pieces`].
     pub fn has_lost_pieces(&self) -> bool {

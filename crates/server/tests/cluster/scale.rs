@@ -90,6 +90,25 @@ fn measure_traffic(node_count: usize) -> Vec<u64> {
             assert!(!cluster.get_map().nodes.contains_key(&old_id));
         };
         costs.push(measure_phase("load and a replacement", cluster, replace_node).await);
+
+        let restart_nodes = async |cluster: &mut TestCluster| {
+            let old_version = cluster.get_map().version;
+            (LOG_NODE_COUNT..node_count).for_each(|index| cluster.cut_power(index));
+            cluster.start_nodes(LOG_NODE_COUNT..node_count).await;
+            cluster.wait_until_ready().await;
+            cluster
+                .wait_for_map(|map| {
+                    map.storage_groups.values().all(|group| group.previous.is_empty())
+                })
+                .await;
+            let map = cluster.get_map();
+            println!(
+                "{} groups, {} map versions",
+                map.storage_groups.len(),
+                map.version - old_version
+            );
+        };
+        measure_phase("restart of the storage nodes", cluster, restart_nodes).await;
     });
     costs
 }
