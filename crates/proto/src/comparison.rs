@@ -12,8 +12,8 @@ use crate::{Epoch, GroupId, LeaseId, NodeId, PieceId, Sequence, StorageGroupId, 
 define_methods! {
     801, Node: ListPieces => PiecePage;
     802, Node: AnnouncePieces => ();
-    820, Node: ListPieceDigests => DigestPage;
-    821, Node: GetSynchronization => bool;
+    830, Node: ListPieceDigests => DigestPage;
+    831, Node: GetSynchronization => bool;
 }
 
 /// An interval of piece IDs. The default has all.

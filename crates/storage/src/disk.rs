@@ -16,8 +16,8 @@ use tokio::sync::Semaphore;
 
 use crate::fifo_cache::FifoCache;
 use crate::health::DiskHealth;
-use crate::readahead::Readahead;
 use crate::maintenance_timer::MaintenanceTimer;
+use crate::readahead::Readahead;
 use crate::scheduler::DiskScheduler;
 use crate::volume::files::VolumeFiles;
 use crate::volume::reader::RowCache;

@@ -75,7 +75,7 @@ pub(crate) struct DiskSet {
     /// Signals each disk that has opened.
     pub openings: watch::Sender<()>,
     /// Increases while the opening of any disk makes progress.
-    step_count: AtomicU64,
+    step_count: Arc<AtomicU64>,
 }
 
 impl DiskSet {
@@ -95,7 +95,7 @@ impl DiskSet {
             states: Mutex::new(directories.iter().map(|_| DiskState::Opening).collect()),
             list: Mutex::default(),
             openings: watch::Sender::default(),
-            step_count: AtomicU64::new(0),
+            step_count: Arc::default(),
         });
         let (sender, results) = mpsc::unbounded_channel();
         let start_disk = |(index, StoreDirectory { preparation, .. })| {

@@ -18,7 +18,9 @@ use crate::volume::lifecycle::OwnedVolume;
 use crate::volume::recovery::VolumeLoader;
 use crate::volume::state::Volume;
 
-const MAX_CONCURRENT_CONTAINER_COUNT: usize = 32;
+const READER_COUNT: usize = 16;
+/// A reader takes up to this many containers at a time.
+const MAX_CONTAINERS_PER_READER: usize = 16;
 const MAX_PENDING_PIECE_COUNT: usize = 1 << 20;
 /// Other tasks run after this many insertions into the index.
 const INSERTIONS_PER_STEP: usize = 4096;
@@ -46,11 +48,14 @@ pub(crate) async fn recover_disk(
     disk: &Arc<Disk>,
     names: Vec<ContainerName>,
     catalog: &SharedCatalog,
-    step_count: &AtomicU64,
+    step_count: &Arc<AtomicU64>,
 ) -> io::Result<Vec<OwnedVolume>> {
-    let reads =
-        stream::iter(names).map(|name| async move { (read_container(disk, name).await, name) });
-    let mut contents = reads.buffered(MAX_CONCURRENT_CONTAINER_COUNT);
+    let batch_length = (names.len() / READER_COUNT).clamp(1, MAX_CONTAINERS_PER_READER);
+    let batches = Vec::from_iter(names.chunks(batch_length).map(<[_]>::to_vec));
+    let reads = stream::iter(batches).map(|names| {
+        disk.environment.spawn_synchronous(read_containers(disk.clone(), names, step_count.clone()))
+    });
+    let mut batches = reads.buffered(READER_COUNT);
     let mut recovery = Recovery {
         catalog,
         step_count,
@@ -58,16 +63,31 @@ pub(crate) async fn recover_disk(
         corrupt_pieces: Vec::new(),
         open_volumes: Vec::new(),
     };
-    while let Some((content, name)) = contents.next().await {
-        recovery.register_container(disk, name, content?);
+    while let Some(contents) = batches.next().await {
+        for (name, content) in contents? {
+            recovery.register_container(disk, name, content);
+        }
         if recovery.pieces.len() >= MAX_PENDING_PIECE_COUNT {
             recovery.index_pieces().await;
         }
     }
-    drop(contents);
+    drop(batches);
     recovery.index_pieces().await;
     disk.measure_free_space(count_used_bytes(catalog, disk)).await?;
     Ok(recovery.open_volumes)
+}
+
+async fn read_containers(
+    disk: Arc<Disk>,
+    names: Vec<ContainerName>,
+    step_count: Arc<AtomicU64>,
+) -> io::Result<Vec<(ContainerName, ContainerContent)>> {
+    let mut contents = Vec::new();
+    for name in names {
+        contents.push((name, read_container(&disk, name).await?));
+        step_count.fetch_add(1, Relaxed);
+    }
+    Ok(contents)
 }
 
 async fn read_container(disk: &Arc<Disk>, name: ContainerName) -> io::Result<ContainerContent> {
@@ -121,7 +141,6 @@ impl Recovery<'_> {
         } else {
             container.state = ContainerState::Closed;
         }
-        self.step_count.fetch_add(1, Relaxed);
         let locate_piece = |piece: StoredPiece| StoredPiece {
             location: Location { container: id, ..piece.location },
             ..piece

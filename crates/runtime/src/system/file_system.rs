@@ -28,6 +28,9 @@ const MAX_OPEN_THREAD_COUNT: usize = 8;
 pub(super) async fn run_system_call<T: Send + 'static>(
     call: impl FnOnce() -> io::Result<T> + Send + 'static,
 ) -> io::Result<T> {
+    if crate::computation::MAY_BLOCK.get() {
+        return call();
+    }
     super::event_loops::get_blocking_runtime().spawn_blocking(call).await?
 }
 
