@@ -7,9 +7,11 @@ use serde::{Deserialize, Serialize};
 use triomphe::Arc;
 
 const CHUNK_LENGTH: u64 = 512;
+/// Freeing fewer removed items is not worth an allocation.
+const MAX_UNFREED_COUNT: usize = 4;
 
 /// The item with index `i` is the `i`-th ever pushed. Chunks start at multiples of
-/// [`CHUNK_LENGTH`], so the first chunk may still contain removed items.
+/// [`CHUNK_LENGTH`]. The first chunk may still contain removed items, or lack them.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct ChunkedQueue<T> {
     indexes: Range<u64>,
@@ -30,7 +32,9 @@ impl<T: Copy> ChunkedQueue<T> {
     pub fn get(&self, index: u64) -> Option<T> {
         self.indexes.contains(&index).then(|| {
             let chunk_index = index / CHUNK_LENGTH - self.indexes.start / CHUNK_LENGTH;
-            self.chunks[chunk_index as usize][(index % CHUNK_LENGTH) as usize]
+            let chunk = &self.chunks[chunk_index as usize];
+            let chunk_end = (index | (CHUNK_LENGTH - 1)).min(self.indexes.end - 1) + 1;
+            chunk[chunk.len() - (chunk_end - index) as usize]
         })
     }
 
@@ -49,7 +53,9 @@ impl<T: Copy> ChunkedQueue<T> {
 
     pub fn push(&mut self, item: T) {
         match self.chunks.back_mut() {
-            Some(chunk) if chunk.len() < CHUNK_LENGTH as usize => Arc::make_mut(chunk).push(item),
+            Some(chunk) if !self.indexes.end.is_multiple_of(CHUNK_LENGTH) => {
+                Arc::make_mut(chunk).push(item)
+            }
             _ => self.chunks.push_back(Arc::new(vec![item])),
         }
         self.indexes.end += 1;
@@ -59,6 +65,19 @@ impl<T: Copy> ChunkedQueue<T> {
         let start = index.clamp(self.indexes.start, self.indexes.end);
         self.chunks.drain(..(start / CHUNK_LENGTH - self.indexes.start / CHUNK_LENGTH) as usize);
         self.indexes.start = start;
+    }
+
+    /// Frees the removed items of a queue with one chunk, once they are most of it.
+    pub fn shrink_if_sparse(&mut self) {
+        let item_count = (self.indexes.end - self.indexes.start) as usize;
+        if let (1, Some(chunk)) = (self.chunks.len(), self.chunks.front_mut())
+            && chunk.len() > 4 * item_count + MAX_UNFREED_COUNT
+        {
+            *chunk = Arc::new(chunk[chunk.len() - item_count..].to_vec());
+        }
+        if self.chunks.capacity() > 4 * self.chunks.len() + MAX_UNFREED_COUNT {
+            self.chunks.shrink_to_fit();
+        }
     }
 
     /// Returns the first index whose item fails `predicate`, which must hold for a prefix.
@@ -83,9 +102,15 @@ impl<T: Copy> ChunkedQueue<T> {
     /// Returns whether the chunks of a restored queue hold exactly its indexes.
     pub fn has_valid_chunks(&self) -> bool {
         let Range { start, end } = self.indexes;
-        let lengths = self.chunks.iter().map(|chunk| chunk.len() as u64);
-        let chunk_starts = (start - start % CHUNK_LENGTH..end).step_by(CHUNK_LENGTH as usize);
-        start <= end && lengths.eq(chunk_starts.map(|index| (end - index).min(CHUNK_LENGTH)))
+        let mut chunk_starts = (start - start % CHUNK_LENGTH..end).step_by(CHUNK_LENGTH as usize);
+        let is_valid = |chunk: &Arc<Vec<T>>| {
+            chunk_starts.next().is_some_and(|index| {
+                let max_length = (end - index).min(CHUNK_LENGTH);
+                let min_length = max_length - start.saturating_sub(index);
+                (min_length..=max_length).contains(&(chunk.len() as u64))
+            })
+        };
+        start <= end && self.chunks.iter().all(is_valid) && chunk_starts.next().is_none()
     }
 
     pub fn restore_chunk(&mut self, chunk: Arc<Vec<T>>) {
@@ -106,9 +131,21 @@ mod tests {
     #[test]
     fn indexes_survive_removal_across_chunks() {
         let mut queue = ChunkedQueue::default();
-        for (end, start) in [(3, 3), (512, 512), (2000, 513), (2048, 1536), (2049, 2049)] {
+        for (end, start) in [
+            (3, 3),
+            (100, 99),
+            (200, 200),
+            (512, 512),
+            (2000, 513),
+            (2048, 1536),
+            (2100, 2098),
+            (3000, 2098),
+            (3073, 3073),
+        ] {
             (queue.get_indexes().end..end).for_each(|index| queue.push(index));
             queue.remove_before(start);
+            queue.shrink_if_sparse();
+            assert!(queue.has_valid_chunks());
             for index in 0..=end {
                 assert_eq!(queue.get(index), (start..end).contains(&index).then_some(index));
                 assert_eq!(queue.partition_point(|item| item < index), index.max(start));

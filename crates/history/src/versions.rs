@@ -268,6 +268,10 @@ impl VersionLog {
         self.infos.remove_before(floor_index);
         let index = self.timestamps.partition_point(|timestamp| timestamp.version <= floor);
         self.timestamps.remove_before(index);
+        if context.has_feature_level(4) {
+            self.infos.shrink_if_sparse();
+            self.timestamps.shrink_if_sparse();
+        }
         self.prune_size_reductions(previous_floor.next()..=floor);
     }
 
