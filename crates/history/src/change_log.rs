@@ -15,6 +15,8 @@ pub struct IndexChanges {
     pub(crate) blocks: Vec<((FileId, u64), Version)>,
     /// The pieces with a reference count that have lost a reference.
     pub(crate) pieces: Vec<SequenceKey>,
+    /// The pieces that have lost their last reference.
+    pub(crate) dead_pieces: Vec<SequenceKey>,
 }
 
 #[derive(Default)]
@@ -37,6 +39,12 @@ impl ChangeLog {
         if let Some(changes) = &mut self.recorded {
             let file = *changes.files.last().expect("select_file precedes record_block");
             changes.blocks.push(((file, block_index), version));
+        }
+    }
+
+    pub fn record_death(&mut self, piece: SequenceKey) {
+        if let Some(changes) = &mut self.recorded {
+            changes.dead_pieces.push(piece);
         }
     }
 

@@ -63,6 +63,8 @@ pub struct DeadChunkFinder {
     locations: FxHashMap<SequenceKey, BlockRanges>,
     /// The length of the reported chunks of each piece that was live in the last round.
     dead_sizes: FxHashMap<SequenceKey, u32>,
+    /// The sum of `dead_sizes`.
+    dead_bytes: u64,
     owner_map: OwnerMap,
     overwrites: Overwrites,
 }
@@ -79,10 +81,17 @@ struct Round {
 impl DeadChunkFinder {
     /// The finder starts with a sweep.
     pub fn new(block_bytes: u32, chunk_bytes: u32) -> Self {
-        let (schedule, locations, dead_sizes, overwrites) = Default::default();
+        let (schedule, locations, dead_sizes, dead_bytes, overwrites) = Default::default();
         let owner_map = OwnerMap::new(block_bytes);
-        let mut finder =
-            Self { chunk_bytes, schedule, locations, dead_sizes, owner_map, overwrites };
+        let mut finder = Self {
+            chunk_bytes,
+            schedule,
+            locations,
+            dead_sizes,
+            dead_bytes,
+            owner_map,
+            overwrites,
+        };
         finder.request_sweep();
         finder
     }
@@ -102,9 +111,9 @@ impl DeadChunkFinder {
         self.schedule.has_finished_sweep
     }
 
-    /// Returns the total length of the reported chunks of the live pieces. It visits those pieces.
+    /// Returns the total length of the reported chunks of the live pieces.
     pub fn count_dead_bytes(&self) -> u64 {
-        self.dead_sizes.values().copied().map(u64::from).sum()
+        self.dead_bytes
     }
 
     /// Runs one round. `snapshot` must contain the effects of `changes`.
@@ -114,8 +123,10 @@ impl DeadChunkFinder {
         changes: impl IntoIterator<Item = IndexChanges>,
     ) -> Vec<DeadChunks> {
         let (mut round, mut changed_files) = (Round::default(), BTreeSet::new());
-        for IndexChanges { files, blocks, pieces } in changes {
+        for IndexChanges { files, blocks, pieces, dead_pieces } in changes {
             changed_files.extend(files);
+            let sizes = dead_pieces.iter().filter_map(|piece| self.dead_sizes.remove(piece));
+            self.dead_bytes -= sizes.map(u64::from).sum::<u64>();
             round.candidates.extend(pieces);
             for (block, version) in blocks {
                 self.schedule.wait_for_floor(block, version);
@@ -124,8 +135,6 @@ impl DeadChunkFinder {
         for (block, min_version) in self.schedule.take_due_visits(snapshot, changed_files) {
             self.visit_block(snapshot, block, min_version, &mut round);
         }
-        self.dead_sizes
-            .retain(|&piece, _| snapshot.leases.get_piece_state(piece) != PieceState::Dead);
         self.dead_sizes.shrink_to(2 * self.dead_sizes.len());
         let mut candidates = std::mem::take(&mut round.candidates);
         candidates.sort_unstable();
@@ -188,7 +197,9 @@ impl DeadChunkFinder {
     fn record_dead_size(&mut self, piece: SequenceKey, chunks: &ChunkRanges, piece_bytes: u32) {
         let get_offset = |chunk: u32| chunk.saturating_mul(self.chunk_bytes).min(piece_bytes);
         let lengths = chunks.iter().map(|range| get_offset(range.end) - get_offset(range.start));
-        self.dead_sizes.insert(piece, lengths.sum());
+        let byte_count = lengths.sum();
+        self.dead_bytes += u64::from(byte_count);
+        self.dead_bytes -= u64::from(self.dead_sizes.insert(piece, byte_count).unwrap_or(0));
     }
 
     /// Counts the references of a block, once per round. Pieces that were written or overwritten

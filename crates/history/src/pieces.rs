@@ -178,6 +178,7 @@ impl Context {
             length = counted.length;
             self.pieces.remove(&piece.key);
         }
+        self.changes.record_death(piece.key);
         self.totals.piece_count -= 1;
         self.totals.piece_bytes = self.totals.piece_bytes.saturating_sub(length.into());
         // An unsettled piece needs no death notice, because no replica has reported it as live.

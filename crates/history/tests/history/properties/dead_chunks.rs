@@ -25,6 +25,7 @@ impl Scenario {
             let chunks = dead.chunks.iter().flatten();
             self.released_chunks.extend(chunks.map(|chunk| (dead.piece, chunk)));
         }
+        assert!(self.finder.count_dead_bytes() <= self.harness.state.get_status().live_piece_bytes);
         assert_eq!(self.list_live_chunks().intersection(&self.released_chunks).next(), None);
     }
 
