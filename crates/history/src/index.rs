@@ -220,8 +220,8 @@ impl BlockIndex {
                 None if has_released_hold => {}
                 None => break,
             }
-            if has_released_hold && let Some((hold, block_index)) = self.pop_released_block() {
-                self.prune_block(block_index, Some(hold), versions, context);
+            if has_released_hold {
+                self.prune_released_hold(versions, context);
             }
             context.budget.consume_units(VISIT_UNITS);
         }
@@ -232,18 +232,19 @@ impl BlockIndex {
         (due_version <= floor).then_some(block_index)
     }
 
-    /// Takes a block of the first released hold, or removes that hold if it has none left.
-    fn pop_released_block(&mut self) -> Option<(Version, u64)> {
-        let hold = *self.released_holds.get_min()?;
-        match self.held_blocks.get_next(&(hold, 0)).copied() {
-            Some(key) if key.0 == hold => self.held_blocks.remove(&key),
-            _ => {
-                let block_index = self.find_sealed_held_block(hold);
-                if block_index.is_none() {
-                    self.released_holds.remove(&hold);
-                }
-                Some((hold, block_index?))
-            }
+    /// Prunes a block or an extent of the first released hold, or removes that hold if it has none.
+    fn prune_released_hold(&mut self, versions: &VersionLog, context: &mut Context) {
+        let Some(&hold) = self.released_holds.get_min() else { return };
+        let find_index = |set: &OrdSet<(Version, u64)>| {
+            Some(set.get_next(&(hold, 0)).filter(|key| key.0 == hold)?.1)
+        };
+        if let Some(block_index) = find_index(&self.held_blocks) {
+            self.held_blocks.remove(&(hold, block_index));
+            self.prune_block(block_index, Some(hold), versions, context);
+        } else if let Some(extent_index) = find_index(&self.held_extents) {
+            self.prune_extent(extent_index, hold, versions, context);
+        } else {
+            self.released_holds.remove(&hold);
         }
     }
 

@@ -15,6 +15,7 @@ use std::collections::BTreeMap;
 use piecelog_proto::Version;
 use piecelog_proto::codec::compact;
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 use self::span::{Span, decode_spans, encode_spans, merge_spans};
 use super::{Block, Entry};
@@ -230,38 +231,36 @@ impl Extent {
         {
             return false;
         }
-        let mut last_versions = [Version(0); BLOCKS_PER_EXTENT as usize];
-        let mut unchecked_blocks = self.blocks;
-        while let Some(offset) = iter_offsets(unchecked_blocks).next() {
-            let attributes = self.find_attributes(offset).filter(|(_, last_version, writes)| {
-                *last_version <= max_version && super::PrunedWrites::decode(writes).is_some()
+        let (mut last_versions, mut checked_blocks) = (SmallVec::<[_; 4]>::new(), 0);
+        while let Some(offset) = iter_offsets(self.blocks & !checked_blocks).next() {
+            let attributes = self.find_attributes(offset).filter(|&(blocks, version, writes)| {
+                blocks & checked_blocks == 0
+                    && version <= max_version
+                    && super::PrunedWrites::decode(writes).is_some()
             });
             let Some((blocks, last_version, _)) = attributes else { return false };
-            if blocks & self.blocks & !unchecked_blocks != 0 {
-                return false;
-            }
-            iter_offsets(blocks).for_each(|offset| last_versions[offset as usize] = last_version);
-            unchecked_blocks &= !blocks;
+            last_versions.push((blocks, last_version));
+            checked_blocks |= blocks;
         }
         let mut data_bytes = 0;
         for (span, blocks) in self.iter_spans(self.blocks) {
-            let piece = span.entry.get_piece().map(|piece| piece.key);
-            let sealed_piece = piece.filter(|&key| leases.get_liveness(key) == Liveness::Sealed);
-            if let Some(key) = sealed_piece {
-                if blocks != span.get_blocks(self.block_shift) {
-                    return false;
-                }
-                on_reference(Err(key));
+            let is_older =
+                |&(others, version)| others & blocks != 0 && version < span.entry.version;
+            if last_versions.iter().any(is_older) {
+                return false;
             }
-            for offset in iter_offsets(blocks) {
-                let entry = span.clip(offset, self.block_shift).entry;
-                if entry.version > last_versions[offset as usize] {
-                    return false;
-                }
-                data_bytes += piece.map_or(0, |_| u64::from(entry.count_bytes()));
-                if sealed_piece.is_none() {
+            let Some(piece) = span.entry.get_piece() else { continue };
+            if leases.get_liveness(piece.key) != Liveness::Sealed {
+                for offset in iter_offsets(blocks) {
+                    let entry = span.clip(offset, self.block_shift).entry;
+                    data_bytes += u64::from(entry.count_bytes());
                     on_reference(Ok(&entry));
                 }
+            } else if blocks == span.get_blocks(self.block_shift) {
+                data_bytes += u64::from(span.entry.count_bytes());
+                on_reference(Err(piece.key));
+            } else {
+                return false;
             }
         }
         data_bytes == self.data_bytes

@@ -8,7 +8,7 @@ use triomphe::Arc;
 
 use super::{BlockIndex, VISIT_UNITS};
 use crate::block::{BLOCKS_PER_EXTENT, Block, BlockMask, Extent, iter_offsets, locate_block};
-use crate::context::Context;
+use crate::context::{Budget, Context};
 use crate::versions::VersionLog;
 
 impl BlockIndex {
@@ -110,8 +110,9 @@ impl BlockIndex {
         context: &mut Context,
     ) {
         let mut sealed_blocks = Vec::new();
-        for offset in iter_offsets(if self.accepts_sealing() { blocks } else { 0 }) {
+        for offset in iter_offsets(if self.pending_copies.is_empty() { blocks } else { 0 }) {
             let block_index = extent_index * BLOCKS_PER_EXTENT + u64::from(offset);
+            context.budget.consume_units(VISIT_UNITS);
             self.update_block(block_index, context, |block, context| {
                 if block.is_sealable() {
                     block.analyze_all_entries(context);
@@ -180,11 +181,28 @@ impl BlockIndex {
         Some(block)
     }
 
-    /// Returns a sealed block that may keep something for `hold`.
-    pub(super) fn find_sealed_held_block(&self, hold: Version) -> Option<u64> {
-        let &(_, index) = self.held_extents.get_next(&(hold, 0)).filter(|key| key.0 == hold)?;
-        let offset = iter_offsets(self.extents.get(index)?.blocks).next()?;
-        Some(index * BLOCKS_PER_EXTENT + u64::from(offset))
+    /// Unseals an extent to prune what it keeps for the `released` hold. Its unfragmented blocks are
+    /// sealed again at once, or the removal of many tags would exhaust the memory.
+    pub(super) fn prune_extent(
+        &mut self,
+        extent_index: u64,
+        released: Version,
+        versions: &VersionLog,
+        context: &mut Context,
+    ) {
+        let mut budget = std::mem::replace(&mut context.budget, Budget(usize::MAX));
+        let mut blocks = self.extents.get(extent_index).expect("a held extent exists").blocks;
+        for offset in iter_offsets(blocks) {
+            let block_index = extent_index * BLOCKS_PER_EXTENT + u64::from(offset);
+            self.prune_block(block_index, Some(released), versions, context);
+            self.held_blocks.remove(&(released, block_index));
+            if self.blocks.get(block_index).is_none_or(|block| block.is_fragmented()) {
+                blocks &= !(1 << offset);
+            }
+        }
+        self.seal_blocks(extent_index, blocks, versions, context);
+        budget.consume_units(usize::MAX - context.budget.0);
+        context.budget = budget;
     }
 }
 

@@ -35,7 +35,9 @@ impl LogState {
             let blocks = self.select_cold_blocks(cold);
             if blocks != 0 && self.context.has_feature_level(4) {
                 self.update_stored_file(cold.file, |file, context| {
-                    file.index.seal_blocks(cold.extent_index, blocks, &file.versions, context);
+                    if file.index.accepts_sealing() {
+                        file.index.seal_blocks(cold.extent_index, blocks, &file.versions, context);
+                    }
                 });
             }
         }

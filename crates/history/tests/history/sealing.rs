@@ -190,6 +190,12 @@ fn tagged_versions_are_sealed_and_keep_their_diffs_and_conditions() {
     write_conditionally(5010, second).unwrap();
 
     harness.remove_tag(FILE, "first").unwrap();
+    harness.advance_clock_once(0);
+    while harness.state.has_maintenance_backlog() {
+        assert!(harness.state.get_status().charged_index_bytes <= 3 * MAX_INDEX_BYTES);
+        harness.advance_clock_once(0);
+    }
+    assert!(harness.state.get_status().charged_index_bytes <= 3 * MAX_INDEX_BYTES);
     assert_eq!(wait_and_seal(&mut harness), 0);
     assert_eq!(harness.state.get_status().live_piece_bytes, FILE_BYTES + 11);
     assert!(harness.state.get_status().charged_index_bytes <= MAX_INDEX_BYTES);
@@ -277,4 +283,19 @@ fn sealed_file_is_not_visited_again() {
     plan_round(&mut planner, &harness, MIN_AGE_MS, [FILE.id].into());
     let round = SealRound { now_ms: u64::MAX / 2, min_age_ms: 0, ..SealRound::default() };
     assert!(!planner.schedule_visits(&round));
+}
+
+#[test]
+fn expired_versions_leave_no_records() {
+    let measure_snapshot = |version_count| {
+        let mut harness = Harness::default();
+        for size in 0..version_count {
+            harness.commit_change(FILE, Change::Truncate { size }).unwrap();
+            harness.advance_clock(1);
+        }
+        harness.expire_history();
+        harness.state.create_snapshot().flatten().count()
+    };
+    let [few_bytes, many_bytes] = [1, 1000].map(measure_snapshot);
+    assert!(many_bytes < few_bytes + 100, "{many_bytes} bytes; {few_bytes} with one version");
 }
