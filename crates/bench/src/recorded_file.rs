@@ -1,6 +1,7 @@
 //! File handles that generate their payloads and record every outcome, errors included.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::StreamExt;
@@ -57,6 +58,13 @@ impl RecordedFile {
         let operation = self.start_operation(None);
         let result = self.file.truncate(size).await;
         operation.finish(describe_commit(Change::Truncate { size }, result));
+    }
+
+    /// Releases the data of all versions, like a removal, but keeps the file for the verifier.
+    pub async fn discard_content(&self) -> Result<()> {
+        self.file.set_retention(Some(Duration::ZERO), Some(0)).await?;
+        self.truncate(0).await;
+        Ok(())
     }
 
     pub async fn upload_orphan(&self, length: u64) {

@@ -1,5 +1,6 @@
 //! The workloads. Each is a struct of command-line arguments that implements [`Workload`].
 
+mod archive;
 mod checkpoint;
 mod commit;
 mod forecast;
@@ -26,6 +27,8 @@ pub enum WorkloadArguments {
     Fragment(fragment::Fragment),
     /// Steps, checkpoints and appends with silence between them, and a file that is written once
     Pulsed(pulsed::Pulsed),
+    /// Output that is written once, in cycles of which the old ones expire
+    Archive(archive::Archive),
     /// Bursts of strided writes with halos, and the time until readers have each step
     Step(step::Step),
     /// Large writes, a failed job, and a restart from the last checkpoint
@@ -48,6 +51,7 @@ impl WorkloadArguments {
             Self::Forecast(workload) => workload,
             Self::Fragment(workload) => workload,
             Self::Pulsed(workload) => workload,
+            Self::Archive(workload) => workload,
             Self::Step(workload) => workload,
             Self::Checkpoint(workload) => workload,
             Self::Mixed(workload) => workload,

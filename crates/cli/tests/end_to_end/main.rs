@@ -16,6 +16,7 @@ mod local_files;
 mod log_resources;
 mod operations;
 mod operator_commands;
+mod sealing;
 mod storage_faults;
 mod support;
 mod verification;

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use piecelog_admin::{collect_cluster_status, list_tokens, verify_path};
 use piecelog_client::{Client, ErrorKind};
+use piecelog_proto::cluster::ClusterSettings;
 use piecelog_proto::log::DeleteHistories;
 use piecelog_proto::statistics::GetRequestStatistics;
 use piecelog_proto::{FORMAT_VERSION, Request};
@@ -70,6 +71,25 @@ fn a_killed_cluster_keeps_its_state_and_rewrites_no_piece() {
             assert!(status.put_bytes < status.piece_bytes / 20, "{status:?}");
             assert!(status.written_bytes < status.piece_bytes / 5, "{status:?}");
         }
+    });
+}
+
+#[test]
+fn data_of_format_3_is_sealed_and_keeps_its_versions() {
+    let archive = Archive::load(LAST_RELEASE);
+    archive.run_simulation(1, async |cluster| {
+        cluster.start_nodes(ALL_NODES).await;
+        let client = verify_cluster(cluster, &archive.manifest).await;
+        let before = collect_cluster_status(&client).await;
+        let set_age = |settings: &mut ClusterSettings| settings.seal_after = Duration::ZERO;
+        piecelog_admin::update_settings(&client, set_age).await.unwrap();
+        sleep(Duration::from_secs(30)).await;
+        let after = collect_cluster_status(&client).await;
+        let [old_count, new_count] =
+            [&before, &after].map(|status| status.sum_logs(|log| log.live_piece_count));
+        assert!(after.sealed_bytes > before.sealed_bytes && new_count < old_count, "{after:?}");
+        verify_versions(&client, &archive.manifest).await;
+        verify_redundancy(cluster, &client).await;
     });
 }
 
