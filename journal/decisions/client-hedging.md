@@ -91,3 +91,25 @@ Fewer messages were expected to be the largest gain. They saved 3 to 4%, which i
 
 Pieces of 4 MiB after the first 64 of a write left `put` of 1.5 GiB at 0.60 to 0.65 s (0.59 to 0.68 before), and shortened its
 read from 0.83 to 0.92 s to 0.68 to 0.75 s, in three alternating runs in memory.
+
+## Other paths, and failures
+
+Medians of three alternating runs of f56c26ea and 98ca5dd3, so they include the changes of nodes and transport. Nine nodes had their data
+in memory, on an idle machine with 32 cores, and the builds had no LTO. The calls are those of `bindings/benchmarks`, in µs.
+
+| Before, after | Rust, async | Rust, blocking | C | Python |
+|---|---|---|---|---|
+| Write 4 KiB | 750, 723 | 780, 712 | 751, 675 | 828, 729 |
+| Write 40 KB | 1,473, 1,324 | 1,429, 1,348 | 1,425, 1,498 | 1,527, 1,384 |
+| Read 40 KB | 696, 342 | 672, 324 | 666, 345 | 664, 330 |
+| Write 64 MiB | 74,093, 59,180 | 50,957, 43,754 | 62,352, 51,902 | 58,810, 50,971 |
+| Read 64 MiB | 50,454, 43,838 | 58,322, 37,983 | 58,745, 43,537 | 51,459, 45,050 |
+
+Writes of 1 MiB from 32 clients made 3,279 and 3,386 a second, and three nodes with their clients on two cores 3,682 and 3,878 writes of mixed sizes.
+
+Row `D2-failures` ran once on each of two builds. The cause of the first run's delays was not found.
+
+| Longest write and read, ms | Writes/s | No fault | Slow | Paused | Resumed | Killed |
+|---|---|---|---|---|---|---|
+| d5445a13 | 22,471 | 51, 22 | 49, 41 | 46, 25 | 440, 119 | 191, 48 |
+| 98ca5dd3 | 19,033 | 15, 9 | 21, 29 | 18, 10 | 21, 15 | 21, 27 |
