@@ -9,10 +9,11 @@ mod reads;
 mod versions;
 mod writes;
 
+use std::pin::pin;
 use std::time::Duration;
 
-use futures::future::join_all;
-use piecelog_client::{Client, File, VersionSelector};
+use futures::future::{join_all, ready, select};
+use piecelog_client::{Client, File, NamespaceCache, VersionSelector};
 use piecelog_proto::{ErrorKind, Result, StridedRange, Version};
 use piecelog_runtime::Environment;
 use rand::prelude::*;
@@ -81,8 +82,10 @@ pub async fn run_client(
     let client_id = options.client_id.unwrap_or_else(|| generate_id(&mut environment.create_rng()));
     let session =
         Session { client, client_id, recorder, options, is_final: options.is_final_reader };
-    let run_actor = |_| Actor::new(session, environment.create_rng()).run(deadline);
-    join_all((0..options.concurrency).map(run_actor)).await;
+    let names = NamespaceCache::new(client.clone());
+    let run_actor = |_| Actor::new(session, &names, environment.create_rng()).run(deadline);
+    let actors = join_all((0..options.concurrency).map(run_actor));
+    select(actors, pin!(names.maintain_lease(|| ready(())))).await;
 }
 
 /// Reads the latest version of every file. Call it after all faults have ended, because an error
@@ -249,6 +252,7 @@ const READER_ACTION_WEIGHTS: &[(Action, u32)] = &[
 /// Runs one operation at a time.
 struct Actor<'a> {
     session: Session<'a>,
+    names: &'a NamespaceCache,
     rng: SmallRng,
     /// The path and the open handle of each shared file, followed by this actor's clone.
     files: Vec<(String, Option<Handle>)>,
@@ -259,11 +263,11 @@ struct Actor<'a> {
 }
 
 impl<'a> Actor<'a> {
-    fn new(session: Session<'a>, rng: SmallRng) -> Self {
+    fn new(session: Session<'a>, names: &'a NamespaceCache, rng: SmallRng) -> Self {
         let WorkloadOptions { directory, file_count, .. } = session.options;
         let files =
             (0..*file_count).map(|index| (format!("{directory}/file-{index}"), None)).collect();
-        Self { session, rng, files, tags: Vec::new(), pins: Vec::new(), own_path: None }
+        Self { names, session, rng, files, tags: Vec::new(), pins: Vec::new(), own_path: None }
     }
 
     async fn run(mut self, deadline: Instant) {

@@ -1,5 +1,7 @@
 //! Looks up, lists, changes and watches the namespace.
 
+use std::time::Duration;
+
 use futures::StreamExt;
 use futures::stream::{self, BoxStream};
 use piecelog_proto::log::{Consistency, GetFileStatus, MinimumState};
@@ -8,14 +10,18 @@ use piecelog_proto::namespace::{
     GetResultCount, Inode, InodeDetails, ListDirectory, Location, Lookup, NamespaceChange,
     Precondition, ResolvedInode, WatchNamespace, WatchResult,
 };
-use piecelog_proto::{ErrorKind, GroupId, InodeId, Result, format_error};
+use piecelog_proto::{ErrorKind, GroupId, InodeId, Result, RpcError, format_error};
 use piecelog_rpc::CallError;
+use tokio::time::Instant;
 
 use crate::client::parse_file_location;
 use crate::lease::classify_failed_change;
 use crate::path_resolution::check_deadline;
 use crate::publication::should_repeat_poll;
 use crate::{Client, RequiredLocks};
+
+/// The changes within this time share one [`GetResultCount`]. It shortens the time for their retries.
+const RESULT_COUNT_TTL: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct DirectoryEntry {
@@ -263,22 +269,45 @@ impl Client {
         let leases = locks.list_leases().await?;
         let (router, environment) = (self.router(), &self.session.environment);
         let deadline = self.session.compute_deadline();
-        let known_result_count =
-            router.call_group(GroupId::ROOT, &GetResultCount {}, deadline).await?;
         let [high, low] = [(); 2].map(|()| u128::from(environment.generate_random()));
         let request_id = high << 64 | low;
-        let request = ChangeNamespace { request_id, known_result_count, change, options, leases };
-        let client = self.clone();
-        let sent_change = locks
-            .record_change(move || client.clone().cancel_change(request_id, known_result_count));
-        let result = router.call_group(GroupId::ROOT, &request, deadline).await;
-        let result = result.map_err(classify_failed_change);
-        if !result.as_ref().is_err_and(|error| error.kind == ErrorKind::OutcomeUnknown)
-            && let Some(change) = sent_change
-        {
-            change.record_answer();
+        let mut request =
+            ChangeNamespace { request_id, known_result_count: 0, change, options, leases };
+        let mut recent_count =
+            self.session.result_count.lock().filter(|&(_, time)| time.elapsed() < RESULT_COUNT_TTL);
+        loop {
+            let known_result_count = match recent_count {
+                Some((count, _)) => count,
+                None => self.fetch_result_count(deadline).await?,
+            };
+            request.known_result_count = known_result_count;
+            let client = self.clone();
+            let sent_change = locks.record_change(move || {
+                client.clone().cancel_change(request_id, known_result_count)
+            });
+            let result = router.call_group(GroupId::ROOT, &request, deadline).await;
+            let is_count_outdated = recent_count.take().is_some()
+                && matches!(
+                    result,
+                    Err(CallError { error: RpcError::ResultExpired, may_have_applied: false })
+                );
+            let result = result.map_err(classify_failed_change);
+            let is_unknown =
+                result.as_ref().is_err_and(|error| error.kind == ErrorKind::OutcomeUnknown);
+            if let Some(change) = sent_change.filter(|_| is_count_outdated || !is_unknown) {
+                change.record_answer();
+            }
+            if !is_count_outdated {
+                return result;
+            }
         }
-        result
+    }
+
+    async fn fetch_result_count(&self, deadline: Instant) -> Result<u64> {
+        let send_time = Instant::now();
+        let count = self.router().call_group(GroupId::ROOT, &GetResultCount {}, deadline).await?;
+        *self.session.result_count.lock() = Some((count, send_time));
+        Ok(count)
     }
 
     /// Gives `request_id` the result of a change that always fails, unless it has a result. The root

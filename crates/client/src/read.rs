@@ -3,6 +3,7 @@
 //! Once a read has selected its version, every retry resolves that same version (I4). If it expires,
 //! a read that named no version number discards its data and restarts on a newer version.
 
+mod data_ranges;
 mod extent_cache;
 mod fetch;
 mod fragment_count;

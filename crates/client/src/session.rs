@@ -32,6 +32,8 @@ pub(crate) struct Session {
     pub(crate) hedge_policy: Mutex<HedgePolicy>,
     pub(crate) upload_window: UploadWindow,
     pub(crate) observed_versions: Mutex<ObservedVersions>,
+    /// The last answer to `GetResultCount`, and when it was requested.
+    pub(crate) result_count: Mutex<Option<(u64, Instant)>>,
     _config_watcher: Option<Task>,
 }
 
@@ -48,6 +50,7 @@ impl Session {
             peers: Mutex::default(),
             upload_window: UploadWindow::new(),
             observed_versions: Mutex::default(),
+            result_count: Mutex::default(),
             environment,
             router,
             options,

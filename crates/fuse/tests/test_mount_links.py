@@ -1,4 +1,4 @@
-"""Links, special files, extended attributes and ACLs."""
+"""Links, special files, extended attributes, ACLs and holes."""
 
 import ctypes
 import errno
@@ -150,3 +150,17 @@ def test_change_by_a_user_clears_the_setuid_bit(start_mount, directory, script):
     model.chmod(0o6777)
     assert run_as_user(script, model.parent)
     assert stat.S_IMODE(model.stat().st_mode) == 0o777
+
+
+@pytest.mark.parametrize("mode", ["rb", "r+b"])
+def test_seek_finds_data_and_holes(path, file, mode):
+    file.writev([(5000, b"a"), (1 << 36, bytes(range(256)) * 8192)])
+    file.truncate(1 << 37)
+    with path.open(mode) as stream:
+        assert os.fstat(stream.fileno()).st_blocks * 512 == 3 << 20
+        offsets = [0]
+        for whence in [os.SEEK_DATA, os.SEEK_HOLE] * 2:
+            offsets.append(os.lseek(stream.fileno(), offsets[-1], whence))
+        assert offsets[1:] == [4096, 8192, 1 << 36, (1 << 36) + (2 << 20)]
+        with pytest.raises(OSError, match=os.strerror(errno.ENXIO)):
+            os.lseek(stream.fileno(), offsets[-1], os.SEEK_DATA)

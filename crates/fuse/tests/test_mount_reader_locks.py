@@ -150,6 +150,8 @@ def test_fstat_of_a_locked_file_waits_without_any_node(private_cluster, start_mo
     with path.open("rb") as reader, ThreadPoolExecutor() as executor:
         fcntl.lockf(reader, fcntl.LOCK_SH)
         with pause_cluster(private_cluster):
+            # No removal can complete until the lease of the name cache has expired.
+            time.sleep(1)
             status = executor.submit(os.fstat, reader.fileno())
             assert not wait([status], timeout=3).done
         assert status.result().st_nlink == 1

@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use imbl::{OrdMap, OrdSet};
 use piecelog_proto::cluster::RetentionPolicy;
+use piecelog_proto::compaction::BLOCK_BYTES;
 use piecelog_proto::limits::MAX_RUNS_PER_VERSION;
 use piecelog_proto::log::{CommitImage, FileStatus, PinnedVersion, VersionSelector, check_fence};
 use piecelog_proto::publication::ChangeKind;
@@ -99,6 +100,11 @@ impl File {
             oldest_contiguous_version: self.versions.get_floor(),
             fence_count: self.fence_count,
             modified_unix_ms: info.committed_unix_ms,
+            // The blocks of a pending copy are not in the index yet.
+            hole_bytes: match self.index.pending_copies.is_empty() {
+                true => info.size.saturating_sub(self.index.count_blocks() * BLOCK_BYTES),
+                false => 0,
+            },
         }
     }
 

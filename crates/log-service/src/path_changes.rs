@@ -179,7 +179,8 @@ impl LogGroup {
 
     /// Returns whether `path` names `file`.
     async fn confirm_path(&self, path: &StorePath, file: FileKey) -> Result<bool, RpcError> {
-        let lookup = Lookup { location: path.clone().into(), min_revision: None };
+        // The file may be reserved, and no cache of the namespace may delay its writers.
+        let lookup = Lookup { location: path.clone().into(), min_revision: Some(u64::MAX) };
         let deadline = Instant::now() + LOOKUP_TIMEOUT;
         let result = match self.context.call_group_until(GroupId::ROOT, &lookup, deadline).await {
             Ok(resolved) => Ok(resolved.inode.get_file() == Some(file)),

@@ -21,6 +21,7 @@ impl Namespace {
             return Ok(ChangeProgress::Applied(result?));
         }
         let request_id = request.request_id;
+        let context = ChangeContext { author: request.options.author, ..context };
         let result = match self.apply_change(request, recorded, map, context) {
             Ok(ChangeProgress::Applied(applied)) => Ok(applied),
             Ok(progress) => return Ok(progress),
@@ -54,13 +55,13 @@ impl Namespace {
             NamespaceChange::CreateFile { location, exist_ok } => {
                 let creation =
                     Creation { request_id, location, exist_ok, clone_source: None, options };
-                return self.begin_creation(creation, map);
+                return self.begin_creation(creation, map, context);
             }
             NamespaceChange::CloneFile { source, version, target: location } => {
                 let clone_source = Some((source, version));
                 let creation =
                     Creation { request_id, location, exist_ok: false, clone_source, options };
-                return self.begin_creation(creation, map);
+                return self.begin_creation(creation, map, context);
             }
             NamespaceChange::CreateDirectory { location, exist_ok } => {
                 self.create_directory(&location, exist_ok, &options, context)?.into()

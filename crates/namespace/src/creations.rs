@@ -1,4 +1,4 @@
-//! The creation of a file, which takes two commands.
+//! The creation of a file, which takes two commands unless there is a spare file.
 //!
 //! The first allocates the file ID and records an intent. Once the log group has the history, the
 //! second links the inode, and only then does the change take effect. Both commands check the
@@ -26,8 +26,19 @@ impl Namespace {
         &mut self,
         creation: Creation,
         map: &ClusterMap,
+        context: ChangeContext,
     ) -> Result<ChangeProgress> {
         if let Some(inode) = self.find_existing_file(&creation)? {
+            return Ok(ChangeProgress::Applied(inode.into()));
+        }
+        if let (None, Some(_)) = (creation.clone_source, context.author)
+            && let Some(file) = self.take_spare_file(map, context)
+        {
+            let Creation { location, options, .. } = &creation;
+            let id = self.tree.create_inode(location, EntryKind::File(file), options, context).id;
+            // The time of version 0 is earlier.
+            let inode =
+                self.tree.update_inode(id, |inode| inode.changed_unix_ms = Some(context.unix_ms));
             return Ok(ChangeProgress::Applied(inode.into()));
         }
         let group = match creation.clone_source {
@@ -47,8 +58,15 @@ impl Namespace {
         result: Result<()>,
         context: ChangeContext,
     ) {
-        let Some(Intent::Create(creation)) = self.intents.get(&file).cloned() else { return };
+        let creation = match self.intents.get(&file) {
+            Some(Intent::Create(creation)) => creation.clone(),
+            Some(&Intent::Prepare(order)) => {
+                return self.finish_preparation(file, order, result.is_ok());
+            }
+            _ => return,
+        };
         let Creation { request_id, location, options, .. } = &creation;
+        let context = ChangeContext { author: options.author, ..context };
         self.pending_locations.remove(location);
         // A rename may have taken the name, or moved a parent, since the creation began.
         let result = result.and_then(|()| self.check_preconditions(&options.preconditions));
@@ -76,13 +94,12 @@ impl Namespace {
     /// Rotates through the groups that have a majority and the least pressure, because the files that
     /// are created together tend to be busy together.
     pub(crate) fn choose_group(&mut self, map: &ClusterMap) -> GroupId {
-        // The further hosts of a pending change do not vote yet. Formats 1 and 2 count them.
-        let host_count = if map.has_format_version(3) { REPLICA_COUNT } else { usize::MAX };
         let next_group = map.list_log_groups().min_by_key(|&group| {
-            let hosts = map.raft_groups[&group].iter().take(host_count);
-            let up_hosts = hosts.filter(|&&host| map.is_node_up(host));
-            let is_unavailable = up_hosts.count() < QUORUM_COUNT;
-            (is_unavailable, map.get_log_pressure(group), group <= self.last_chosen_group)
+            (
+                !has_majority(map, group),
+                map.get_log_pressure(group),
+                group <= self.last_chosen_group,
+            )
         });
         self.last_chosen_group = next_group.expect("a cluster has a log group");
         self.last_chosen_group
@@ -98,4 +115,11 @@ impl Namespace {
             inode => Ok(inode),
         }
     }
+}
+
+pub(crate) fn has_majority(map: &ClusterMap, group: GroupId) -> bool {
+    // The further hosts of a pending change do not vote yet. Formats 1 and 2 count them.
+    let host_count = if map.has_format_version(3) { REPLICA_COUNT } else { usize::MAX };
+    let hosts = map.raft_groups.get(&group).into_iter().flatten().take(host_count);
+    hosts.filter(|&&host| map.is_node_up(host)).count() >= QUORUM_COUNT
 }

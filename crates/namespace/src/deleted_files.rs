@@ -15,6 +15,7 @@ impl Namespace {
         let mut next_id = start.0.max(base_id + 1);
         let live_files = (self.tree.iter_files(group))
             .chain(self.holds.list_unlinked_files())
+            .chain(self.spare_files.iter_files())
             .chain(self.intents.keys().copied());
         let select_id = |file: FileKey| Some(file.id.0).filter(|id| (next_id..end_id).contains(id));
         let mut live_ids = Vec::from_iter(live_files.filter_map(select_id).chain([end_id]));

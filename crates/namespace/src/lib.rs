@@ -3,7 +3,7 @@
 //!
 //! A file gets its inode only once its log group has created its history. Discarding the inode
 //! records an intent to delete the history. Every inode of a file therefore has a history, and
-//! every history has an entry, a hold or an intent.
+//! every history has an entry, a hold or an intent, or is spare.
 
 mod changes;
 mod creations;
@@ -16,6 +16,7 @@ mod renames;
 mod replaced_files;
 mod results;
 mod snapshot;
+mod spare_files;
 #[cfg(test)]
 mod tests;
 mod tree;
@@ -23,9 +24,9 @@ mod tree;
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
-use imbl::OrdMap;
+use imbl::{OrdMap, OrdSet};
 use piecelog_proto::cluster::ClusterMap;
-use piecelog_proto::namespace::{ChangeNamespace, EntryKind, HoldFiles, Inode, Location};
+use piecelog_proto::namespace::{CacheId, ChangeNamespace, EntryKind, HoldFiles, Inode, Location};
 use piecelog_proto::publication::UntaggedFile;
 use piecelog_proto::{FileId, FileKey, GroupId, InodeId, Result, RpcError};
 use serde::{Deserialize, Serialize};
@@ -40,6 +41,8 @@ use self::replaced_files::ReplacedFiles;
 pub use self::results::AppliedChange;
 use self::results::RecentResults;
 pub use self::snapshot::{NamespaceChunk, split_into_chunks};
+use self::spare_files::SpareFiles;
+pub use self::spare_files::{SPARE_FILE_TTL_MS, SpareOrder};
 use self::tree::ChangeContext;
 pub use self::tree::{DirectoryTree, InodeRecord};
 
@@ -61,7 +64,7 @@ pub enum NamespaceCommand {
     WithdrawAnnouncements {
         last_revision: u64,
     },
-    /// Reports the log group's final answer to an [`Intent::Create`].
+    /// Reports the log group's final answer to an [`Intent::Create`] or an [`Intent::Prepare`].
     FinishCreation {
         file: FileKey,
         result: Result<()>,
@@ -70,6 +73,15 @@ pub enum NamespaceCommand {
     FinishDeletion {
         file: FileKey,
     },
+    /// Reports that the caches have seen the removal of the file of an [`Intent::Release`].
+    FinishRelease {
+        file: FileKey,
+    },
+    ExpireSpareFiles {
+        unix_ms: u64,
+    },
+    OpenCache(CacheId),
+    CloseCaches(Vec<CacheId>),
     HoldFiles(HoldFiles),
     ExpireHolder {
         holder: u64,
@@ -104,10 +116,12 @@ pub enum ChangeProgress {
     },
 }
 
-/// An idempotent step in a log group, which the leader repeats until it is answered.
+/// An idempotent step, mostly in a log group, which the leader repeats until it is answered.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Intent {
     Create(Creation),
+    /// Creates the history of a spare file.
+    Prepare(SpareOrder),
     /// Deletes the intent's file, and those after it up to `last_id`.
     Delete {
         last_id: FileId,
@@ -116,6 +130,9 @@ pub enum Intent {
     CloseTags {
         tag_revision: u64,
     },
+    /// Waits until every cache has seen the removal of the file. A client that has opened the file
+    /// through its cache sends its hold before it acknowledges that.
+    Release,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -125,12 +142,17 @@ pub struct Namespace {
     pub holds: Holds,
     #[serde(default)]
     pub renames: RenameRevisions,
+    /// Includes each cache whose lease may be valid, for which a new leader must wait.
+    #[serde(default)]
+    pub caches: OrdSet<CacheId>,
     /// A snapshot stores these separately, in chunks.
     #[serde(skip)]
     pub replaced_files: ReplacedFiles,
     intents: OrdMap<FileKey, Intent>,
     /// The locations of the creations in `intents`.
     pending_locations: OrdMap<Location, FileKey>,
+    #[serde(default)]
+    spare_files: SpareFiles,
     allocated_file_counts: BTreeMap<GroupId, u64>,
     last_chosen_group: GroupId,
     #[serde(skip)]
@@ -144,9 +166,11 @@ impl Namespace {
             results: RecentResults::new(max_result_count),
             holds: Holds::default(),
             renames: RenameRevisions::default(),
+            caches: OrdSet::new(),
             replaced_files: ReplacedFiles::default(),
             intents: OrdMap::new(),
             pending_locations: OrdMap::new(),
+            spare_files: SpareFiles::default(),
             allocated_file_counts: BTreeMap::new(),
             last_chosen_group: GroupId::ROOT,
             conversion: SnapshotConversion::default(),
@@ -157,7 +181,11 @@ impl Namespace {
         self.intents.contains_key(&file)
     }
 
-    /// Returns whether an intent has yet to decide if `file` has a path.
+    pub fn find_intent(&self, file: FileKey) -> Option<&Intent> {
+        self.intents.get(&file)
+    }
+
+    /// Returns whether an intent has yet to decide if `file` has a path, or if a hold keeps it.
     pub fn is_pending(&self, file: FileKey) -> bool {
         !matches!(self.intents.get(&file), None | Some(Intent::Delete { .. }))
     }
@@ -170,6 +198,8 @@ impl Namespace {
     /// any histories that they created.
     pub fn skip_changes(&mut self, count: u64, map: &ClusterMap, feature_level: u32) {
         self.results.skip_results(count);
+        // A lost command may have given a spare file a path, and a client may have written to it.
+        self.discard_spare_files();
         if !self.tree.begin_command(0, feature_level).is_legacy() {
             self.tree.skip_changes(count);
         }
@@ -201,6 +231,21 @@ impl Namespace {
                 self.finish_creation(file, result, begin_command(unix_ms));
             }
             NamespaceCommand::FinishDeletion { file } => drop(self.intents.remove(&file)),
+            NamespaceCommand::FinishRelease { file } => {
+                if self.intents.get(&file) == Some(&Intent::Release) {
+                    self.intents.remove(&file);
+                    if !self.holds.retain_file(file) {
+                        self.delete_files([file]);
+                    }
+                }
+            }
+            NamespaceCommand::ExpireSpareFiles { unix_ms } => self.expire_spare_files(unix_ms),
+            NamespaceCommand::OpenCache(cache) => drop(self.caches.insert(cache)),
+            NamespaceCommand::CloseCaches(caches) => {
+                for cache in caches {
+                    self.caches.remove(&cache);
+                }
+            }
             NamespaceCommand::BeginClosing { files } => {
                 files.into_iter().for_each(|file| self.begin_closing(file));
             }
@@ -223,14 +268,15 @@ impl Namespace {
 
     /// Deletes a file that has lost its entry, unless it is held.
     fn release_file(&mut self, file: FileKey, context: ChangeContext) {
-        if !self.holds.retain_file(file) {
-            self.delete_files([file]);
+        if !self.caches.is_empty() || context.author.is_some() {
+            self.intents.insert(file, Intent::Release);
+        } else if !self.holds.retain_file(file) {
+            return self.delete_files([file]);
         } else if context.is_legacy() {
-            self.tree.discard_inode(file.id.into());
-        } else {
-            // Open handles can still write to the file.
-            self.renames.record_rename(EntryKind::File(file), self.tree.get_revision());
+            return self.tree.discard_inode(file.id.into());
         }
+        // Open handles can still write to the file.
+        self.renames.record_rename(EntryKind::File(file), self.tree.get_revision());
     }
 
     fn delete_files(&mut self, files: impl IntoIterator<Item = FileKey>) {

@@ -96,7 +96,7 @@ impl Namespace {
     }
 
     /// Returns a file whose intent decides the result of `change`: a backup to rename or link that may be
-    /// closed, or an undecided file in a directory that must be empty.
+    /// closed, an undecided file in a directory that must be empty, or a file that a hold may keep.
     pub(super) fn find_blocking_file(&self, change: &NamespaceChange) -> Option<FileKey> {
         let find_in_directory = |location| {
             let id = self.tree.get_entry_inode(location).ok().filter(Inode::is_directory)?.id;
@@ -114,6 +114,9 @@ impl Namespace {
                     EntryKind::Directory => find_in_directory(target),
                     _ => find_closing_file(source),
                 }
+            }
+            NamespaceChange::LinkBackup { inode, .. } => {
+                inode.get_file().filter(|file| self.intents.get(file) == Some(&Intent::Release))
             }
             NamespaceChange::Link { source, .. } => find_closing_file(source),
             NamespaceChange::Exchange { source, target } => {

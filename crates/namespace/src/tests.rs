@@ -3,6 +3,7 @@ mod extreme_values;
 mod links;
 mod model;
 mod replaced_files;
+mod spare_files;
 
 use piecelog_controller::example_maps::create_map;
 use piecelog_proto::namespace::{

@@ -221,6 +221,9 @@ pub struct FileStatus {
     pub fence_count: u64,
     /// The approximate time of the latest commit, in milliseconds since the Unix epoch.
     pub modified_unix_ms: u64,
+    /// At least this many of the `size` bytes are holes. It counts only whole blocks of the index.
+    #[serde(default)]
+    pub hole_bytes: u64,
 }
 
 /// Fails if a handle's `fence_count` is below the file's.

@@ -4,6 +4,7 @@
 //! The namespace has a *revision*, which increases with each command that changes an entry or an
 //! inode. The leader answers with its latest revision, unless a request permits an older one.
 
+mod caches;
 mod changes;
 mod details;
 mod events;
@@ -13,6 +14,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+pub use self::caches::*;
 pub use self::changes::*;
 pub use self::details::*;
 pub use self::events::*;
@@ -248,7 +250,8 @@ impl fmt::Display for Location {
 pub struct Lookup {
     pub location: Location,
     /// Lets any replica that has reached this revision answer, also with an error, unless the path
-    /// has a symbolic link or an inode whose rename has been announced.
+    /// has a symbolic link or an inode whose rename has been announced. No such lookup waits for a
+    /// cache, so `u64::MAX` gives the latest state, including changes that are not yet complete.
     pub min_revision: Option<u64>,
 }
 

@@ -5,28 +5,28 @@ use std::time::Duration;
 
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use piecelog_namespace::{Creation, Intent, NamespaceCommand};
+use piecelog_namespace::{Creation, Intent, NamespaceCommand, SPARE_FILE_TTL_MS, SpareOrder};
 use piecelog_proto::log::{CreateHistory, DeleteHistories};
 use piecelog_proto::publication::{CloseTags, FindUntaggedFiles, UntaggedFile};
 use piecelog_proto::{ErrorKind, FileKey, RpcError};
 use piecelog_raft::Replica;
 use piecelog_service::NodeContext;
 
-use super::RootMachine;
 use super::machine::RootCommand;
+use super::{RootMachine, RootService};
 
 /// The limit is per log group, so that an unavailable group delays no other.
 const MAX_RUNNING_INTENTS_PER_GROUP: usize = 64;
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 
-pub(super) async fn drive_intents(context: &NodeContext, replica: &Replica<RootMachine>) {
+pub(super) async fn drive_intents(service: &RootService, replica: &Replica<RootMachine>) {
     let mut applied_index = replica.watch_applied_index();
     let mut running_files = BTreeSet::new();
     let mut attempts = FuturesUnordered::new();
     loop {
         for (file, intent) in select_intents(&replica.read_state(), &mut running_files) {
             attempts.push(async move {
-                if let Err(error) = execute_intent(context, replica, file, intent).await {
+                if let Err(error) = execute_intent(service, replica, file, intent).await {
                     tracing::debug!(%error, ?file, "an intent will be repeated");
                     tokio::time::sleep(RETRY_DELAY).await;
                 }
@@ -60,24 +60,28 @@ fn select_intents(
 }
 
 async fn execute_intent(
-    context: &NodeContext,
+    service: &RootService,
     replica: &Replica<RootMachine>,
     file: FileKey,
     intent: Intent,
 ) -> Result<(), RpcError> {
+    let context = &service.context;
     let command = match intent {
-        Intent::Create(creation) => {
-            let result = match create_history(context, replica, file, creation).await {
-                Err(RpcError::Failed(error)) => Err(error),
-                result => Ok(result?),
-            };
-            let unix_ms = context.environment.get_unix_ms();
-            NamespaceCommand::FinishCreation { file, result, unix_ms }
+        Intent::Create(Creation { clone_source, .. }) => {
+            let retention = replica.read_state().membership.map.settings.retention;
+            create_history(context, CreateHistory { file, clone_source, retention }).await?
+        }
+        Intent::Prepare(SpareOrder { retention, .. }) => {
+            create_history(context, CreateHistory { file, clone_source: None, retention }).await?
         }
         Intent::Delete { last_id } => {
             let request = DeleteHistories { group: file.group, files: file.id..=last_id };
             context.call_group(file.group, &request).await?;
             NamespaceCommand::FinishDeletion { file }
+        }
+        Intent::Release => {
+            service.wait_for_caches(|_| vec![file.id.into()]).await?;
+            NamespaceCommand::FinishRelease { file }
         }
         Intent::CloseTags { tag_revision } => {
             close_tags(context, UntaggedFile { file, tag_revision }).await?
@@ -109,11 +113,24 @@ async fn close_tags(
 
 async fn create_history(
     context: &NodeContext,
-    replica: &Replica<RootMachine>,
-    file: FileKey,
-    creation: Creation,
-) -> Result<(), RpcError> {
-    let retention = replica.read_state().membership.map.settings.retention;
-    let request = CreateHistory { file, clone_source: creation.clone_source, retention };
-    context.call_group(file.group, &request).await
+    request: CreateHistory,
+) -> Result<NamespaceCommand, RpcError> {
+    let result = match context.call_group(request.file.group, &request).await {
+        Err(RpcError::Failed(error)) => Err(error),
+        result => Ok(result?),
+    };
+    let unix_ms = context.environment.get_unix_ms();
+    Ok(NamespaceCommand::FinishCreation { file: request.file, result, unix_ms })
+}
+
+pub(super) async fn expire_spare_files(context: &NodeContext, replica: &Replica<RootMachine>) {
+    loop {
+        tokio::time::sleep(Duration::from_millis(SPARE_FILE_TTL_MS)).await;
+        if replica.read_state().namespace.has_spare_files() {
+            let command =
+                NamespaceCommand::ExpireSpareFiles { unix_ms: context.environment.get_unix_ms() };
+            // The next iteration repeats a command that has failed.
+            let _ = replica.execute(RootCommand::Namespace(command)).await;
+        }
+    }
 }

@@ -4,6 +4,8 @@
 
 mod administration;
 mod backups;
+mod cache_leases;
+mod cache_requests;
 mod controller;
 mod digest;
 mod format_versions;
@@ -91,6 +93,8 @@ pub struct RootService {
     recorded_renames: rename_order::RecordedRenames,
     version_hints: version_hints::VersionHints,
     storage_batches: storage_batches::StorageBatches,
+    /// With the term to which they belong.
+    cache_leases: Mutex<Option<(u64, cache_leases::CacheLeases)>>,
     usage: Mutex<ClusterUsage>,
     log_loads: Mutex<LogLoads>,
     /// What each node has reported in this term. The controller copies it into the map.
@@ -120,6 +124,7 @@ impl RootService {
             recorded_renames: Default::default(),
             version_hints: Default::default(),
             storage_batches: Default::default(),
+            cache_leases: Mutex::default(),
             usage: Mutex::default(),
             log_loads: Mutex::default(),
             reported_health: Mutex::default(),
@@ -131,6 +136,7 @@ impl RootService {
 
     pub fn register(self: &Arc<Self>, router: &mut Router) {
         self.register_path_requests(router);
+        self.register_cache_requests(router);
         self.register_administration(router);
         router.add_async_handler(self, Self::release_holds);
         piecelog_service::register_forwarding(router, &self.context);
@@ -162,10 +168,12 @@ impl RootService {
                     // It fails only if the leadership ends.
                     let _ = service.record_token_key().await;
                 },
-                intents::drive_intents(&service.context, replica),
+                intents::drive_intents(service, replica),
                 service.remove_untagged_backups(),
                 service.repeat_deletions_after_migration(replica),
+                intents::expire_spare_files(&service.context, replica),
                 service.record_renames(replica),
+                service.maintain_caches(replica),
                 service.withdraw_announcements(replica),
                 service.remove_abandoned_files()
             );

@@ -5,12 +5,13 @@ use std::time::Duration;
 
 use futures::future::OptionFuture;
 use piecelog_namespace::{
-    AppliedChange, ChangeProgress, Namespace, NamespaceCommand, RecordedRevisions,
+    AppliedChange, ChangeProgress, DirectoryTree, Intent, Namespace, NamespaceCommand,
+    RecordedRevisions,
 };
 use piecelog_proto::namespace::{
     ChangeNamespace, DirectoryPage, FindPaths, GetInodeDetails, GetResultCount, HoldFiles, Inode,
-    InodeDetails, ListDirectory, Lookup, MAX_CHANGE_LEASES, MAX_FIND_FILES, MAX_HELD_FILES,
-    MAX_PRECONDITIONS, ResolvedInode, WatchNamespace, WatchResult,
+    InodeDetails, ListDirectory, Location, Lookup, MAX_CHANGE_LEASES, MAX_FIND_FILES,
+    MAX_HELD_FILES, MAX_PRECONDITIONS, ResolvedInode, WatchNamespace, WatchResult,
 };
 use piecelog_proto::path::StorePath;
 use piecelog_proto::publication::MAX_POLL_TIMEOUT;
@@ -19,6 +20,7 @@ use piecelog_rpc::{Responder, Router};
 use piecelog_service::feature_level::require_migrated_state;
 
 use super::RootService;
+use super::cache_requests::list_dependencies;
 use super::machine::{RootCommand, RootOutput};
 
 /// How long one attempt of a request waits for a log group.
@@ -40,7 +42,7 @@ impl RootService {
     }
 
     /// Registers a handler whose responses, errors included, carry the revision of the namespace.
-    fn add_revision_handler<R: Request, F>(
+    pub(super) fn add_revision_handler<R: Request, F>(
         self: &Arc<Self>,
         router: &mut Router,
         handler: fn(Arc<Self>, R) -> F,
@@ -75,21 +77,27 @@ impl RootService {
         }
         // Only a hint from before the quorum check is known to precede the lookup.
         let hint_count = self.version_hints.get_record_count();
-        let look_up_with_hint = |state: &super::RootMachine| {
-            let resolved = state.namespace.tree.look_up(&location)?;
-            let file = resolved.inode.get_file();
-            let earlier_version =
-                file.and_then(|file| self.version_hints.find_version(file, hint_count));
-            Ok(ResolvedInode { earlier_version, ..resolved })
+        let resolved = match min_revision {
+            Some(_) => self.query_latest(|state| state.namespace.tree.look_up(&location)).await??,
+            None => self.get_complete_tree(&location).await?.look_up(&location)?,
         };
-        self.query_latest(look_up_with_hint).await?
+        let file = resolved.inode.get_file();
+        let earlier_version =
+            file.and_then(|file| self.version_hints.find_version(file, hint_count));
+        Ok(ResolvedInode { earlier_version, ..resolved })
+    }
+
+    /// Returns the latest tree, once no cache can contradict what `location` names in it.
+    async fn get_complete_tree(&self, location: &Location) -> Result<DirectoryTree, RpcError> {
+        self.query_latest(|_| ()).await?;
+        self.wait_for_caches(|tree| list_dependencies(tree, [location])).await
     }
 
     async fn list_directory(
         self: Arc<Self>,
         request: ListDirectory,
     ) -> Result<DirectoryPage, RpcError> {
-        let tree = self.query_latest(|state| state.namespace.tree.clone()).await?;
+        let tree = self.get_complete_tree(&request.location).await?;
         Ok(tree.list_directory(&request, self.options.max_page_length)?)
     }
 
@@ -97,7 +105,7 @@ impl RootService {
         self: Arc<Self>,
         GetInodeDetails { location }: GetInodeDetails,
     ) -> Result<(Inode, InodeDetails), RpcError> {
-        let tree = self.query_latest(|state| state.namespace.tree.clone()).await?;
+        let tree = self.get_complete_tree(&location).await?;
         let inode = tree.get_inode(&location)?;
         Ok((inode, tree.get_details(inode.id)))
     }
@@ -129,7 +137,11 @@ impl RootService {
             self.query_latest(|_| ()).await?;
         }
         let tree = replica.read_state().namespace.tree.clone();
-        Ok(tree.list_events(after_revision, self.options.max_page_length))
+        let result = tree.list_events(after_revision, self.options.max_page_length);
+        if let WatchResult::Events { events, .. } = &result {
+            self.wait_for_caches(|_| events.iter().map(|event| event.inode).collect()).await?;
+        }
+        Ok(result)
     }
 
     /// Any applied count is correct. An older one only makes `ResultExpired` likelier.
@@ -139,8 +151,24 @@ impl RootService {
 
     pub(super) async fn change_namespace(
         &self,
-        mut request: ChangeNamespace,
+        request: ChangeNamespace,
     ) -> Result<Inode, RpcError> {
+        let locations = request.change.list_locations().into_iter();
+        let preconditions =
+            request.options.preconditions.iter().map(|precondition| &precondition.location);
+        let locations = Vec::from_iter(locations.chain(preconditions).cloned());
+        let result = self.complete_change(request).await;
+        if let Ok(_) | Err(RpcError::Failed(_)) = result {
+            let changed_id = result.as_ref().ok().map(|inode| inode.id);
+            let list_inodes = |tree: &DirectoryTree| {
+                list_dependencies(tree, &locations).into_iter().chain(changed_id).collect()
+            };
+            self.wait_for_caches(list_inodes).await.map_err(describe_interruption)?;
+        }
+        result
+    }
+
+    async fn complete_change(&self, mut request: ChangeNamespace) -> Result<Inode, RpcError> {
         let leases = std::mem::take(&mut request.leases);
         let lease_count = leases.len();
         require!(
@@ -152,8 +180,6 @@ impl RootService {
             precondition_count <= MAX_PRECONDITIONS,
             "{precondition_count} preconditions exceed the limit of {MAX_PRECONDITIONS}"
         );
-        // Once the request may have been logged, a failure to wait is not a refusal.
-        let describe_interruption = |error: RpcError| RpcError::Interrupted(error.to_string());
         let mut recorded = RecordedRevisions::new();
         let applied = loop {
             self.confirm_leases(&request, &leases).await?;
@@ -176,8 +202,12 @@ impl RootService {
             }
         };
         if let Some(file) = applied.unlinked_file {
-            // The file must have its backup name, or refuse the writes of open handles.
-            let decision = self.wait_until(|namespace| !namespace.has_intent(file));
+            // The file must have its backup name, or refuse the writes of open handles. For the author
+            // of a cache, it counts as held.
+            let decision = self.wait_until(|namespace| match namespace.find_intent(file) {
+                Some(Intent::Release | Intent::Delete { .. }) => request.options.author.is_some(),
+                intent => intent.is_none(),
+            });
             decision.await.map_err(describe_interruption)?;
             self.wait_for_rename_records([file.group]).await.map_err(describe_interruption)?;
         }
@@ -221,9 +251,12 @@ impl RootService {
             let command = NamespaceCommand::HoldFiles(request);
             self.execute_command(RootCommand::Namespace(command)).await?;
             // A hold stops no deletion that has begun, so the holder must find that file gone.
-            self.read_namespace(|namespace| files.retain(|&file| namespace.has_intent(file)))?;
-            let deletion =
-                self.wait_until(|namespace| !files.iter().any(|&file| namespace.has_intent(file)));
+            let is_deleting = |namespace: &Namespace, file| {
+                matches!(namespace.find_intent(file), Some(Intent::Delete { .. }))
+            };
+            self.read_namespace(|namespace| files.retain(|&file| is_deleting(namespace, file)))?;
+            let deletion = self
+                .wait_until(|namespace| !files.iter().any(|&file| is_deleting(namespace, file)));
             // An unavailable log group must not delay the renewal of the other holds.
             let lease_timeout = self.context.cluster_router.get_map().settings.lease_timeout;
             let _ = tokio::time::timeout(lease_timeout / 4, deletion).await;
@@ -251,4 +284,9 @@ impl RootService {
         }
         Ok(())
     }
+}
+
+/// Once a request may have been logged, a failure to wait is not a refusal.
+fn describe_interruption(error: RpcError) -> RpcError {
+    RpcError::Interrupted(error.to_string())
 }

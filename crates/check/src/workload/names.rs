@@ -2,8 +2,10 @@
 
 use futures::future::join;
 use piecelog_client::VersionSelector;
-use piecelog_proto::Result;
+use piecelog_proto::namespace::{ChangeOptions, EntryKey, Location, NamespaceChange};
+use piecelog_proto::path::StorePath;
 use piecelog_proto::publication::NewTag;
+use piecelog_proto::{InodeId, Result, format_error};
 use rand::Rng;
 
 use super::{Actor, Handle, SEARCH_DEPTH, generate_id};
@@ -26,17 +28,27 @@ impl Actor<'_> {
 
     pub(super) async fn change_name(&mut self) -> Result<()> {
         let (client, new_path) = (self.session.client, self.generate_path());
+        let author = self.names.get_id().filter(|_| self.rng.random());
+        let options = ChangeOptions { author, ..Default::default() };
         match self.own_path.take() {
             None => {
-                self.record_path_call(&new_path, Call::Create, client.create(&new_path, false))
-                    .await?
+                let location = Location::parse(&new_path)?;
+                let change = NamespaceChange::CreateFile { location, exist_ok: false };
+                self.record_path_call(
+                    &new_path,
+                    Call::Create,
+                    client.change_namespace_if(change, options),
+                )
+                .await?
             }
             Some(path) if self.rng.random() => {
                 let call = Call::Rename { target: new_path.clone() };
                 self.record_path_call(&path, call, client.rename(&path, &new_path, false)).await?;
             }
             Some(path) => {
-                return self.record_path_call(&path, Call::Remove, client.remove(&path)).await;
+                let change = NamespaceChange::Remove { location: Location::parse(&path)? };
+                let removal = client.change_namespace_if(change, options);
+                return self.record_path_call(&path, Call::Remove, removal).await;
             }
         }
         self.own_path = Some(new_path);
@@ -82,6 +94,19 @@ impl Actor<'_> {
                 _ => None,
             });
         let Some(path) = path else { return Ok(()) };
+        if self.rng.random() {
+            return self.record_path_call(&path, Call::Lookup, self.walk_cached_path(&path)).await;
+        }
         self.record_path_call(&path, Call::Lookup, self.session.client.open(&path)).await
+    }
+
+    /// Resolves `path` as a mount does.
+    async fn walk_cached_path(&self, path: &str) -> Result<()> {
+        let mut id = InodeId::ROOT;
+        for name in StorePath::parse(path)?.components() {
+            let inode = self.names.find_entry(&EntryKey::new(id, name)).await?;
+            id = inode.ok_or_else(|| format_error!(NotFound, "{path:?} does not exist"))?.id;
+        }
+        Ok(())
     }
 }

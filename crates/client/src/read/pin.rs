@@ -45,6 +45,11 @@ impl File {
         Ok(Snapshot::new(self.clone(), resolution.version, resolution.size))
     }
 
+    /// Like [`Self::open_unpinned`], for a `version` whose `size` is known. It sends no request.
+    pub fn attach_snapshot(&self, version: Version, size: u64) -> Snapshot {
+        Snapshot::new(self.clone(), version, size)
+    }
+
     /// Returns a snapshot for a long read. It waits for a pin only if it needs a majority anyway.
     pub async fn open_snapshot(
         &self,

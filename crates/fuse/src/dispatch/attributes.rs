@@ -13,18 +13,20 @@ use crate::caller::helper_threads::is_own_thread;
 use crate::dispatch::Dispatcher;
 use crate::error::{Result, convert_error};
 use crate::files::handles::OpenFile;
-use crate::kernel_cache::attributes::build_attributes;
+use crate::kernel_cache::attributes::{VersionStatus, build_attributes};
 use crate::namespace::attribute_changes::TimeChanges;
 
 /// The kernel checks the attributes before each read of a pinned version. Only its link count changes.
 const SNAPSHOT_ATTRIBUTE_TTL: Duration = Duration::from_millis(250);
 
 impl Dispatcher {
+    /// `latest_status` is one that the same request has fetched.
     pub(crate) async fn get_attributes(
         &self,
         thread_id: u32,
         number: INodeNo,
         is_seek: bool,
+        latest_status: Option<VersionStatus>,
     ) -> Result<AttrResponse> {
         let mut node = self.kernel.get_node(number)?;
         let update = self.kernel.cache.lookups.find_update(thread_id);
@@ -52,12 +54,16 @@ impl Dispatcher {
                     self.namespace.refresh_open_entry(number, &file).await?;
                     node = self.kernel.get_node(number)?;
                 }
-                file.fetch_status().await?
+                match latest_status.filter(|_| !is_snapshot) {
+                    Some(status) => status,
+                    None => file.fetch_status().await?,
+                }
             }
-            None => {
-                let status = self.files.fetch_status(&node).await;
-                status.map_err(|error| self.namespace.request_new_lookup(&node, error))?
-            }
+            None => match latest_status {
+                Some(status) => status,
+                None => (self.files.fetch_status(&node).await)
+                    .map_err(|error| self.namespace.request_new_lookup(&node, error))?,
+            },
         };
         if let EntryKind::File(key) = node.entry.kind {
             self.kernel.nodes.lock().get_node(number)?.record_size(status.size);
@@ -106,16 +112,19 @@ impl Dispatcher {
         // A request without any change is `chown(-1, -1)`, or precedes an allocation or a copy.
         let clears_privileges =
             changes.uid.or(changes.gid).is_some() || !sets_mode_or_times && changes.size.is_none();
+        let mut latest_status = None;
         if clears_privileges || sets_mode_or_times {
             let changes = AttributeChanges { mode, owner, clears_privileges, ..Default::default() };
-            let node = self.namespace.store_attributes(user_id, number, changes, times).await?;
+            let node;
+            (node, latest_status) =
+                self.namespace.store_attributes(user_id, number, changes, times).await?;
             // After a later `ESTALE`, the kernel would repeat the change on another directory.
             if node.entry.get_file().is_none() {
                 let attributes = build_attributes(&node, Default::default());
                 return Ok(AttrResponse::new(Duration::ZERO, attributes));
             }
         }
-        self.get_attributes(thread_id, number, false).await
+        self.get_attributes(thread_id, number, false, latest_status).await
     }
 
     async fn truncate_file(

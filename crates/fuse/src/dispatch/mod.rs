@@ -144,7 +144,7 @@ impl AsyncFilesystem for Dispatcher {
         }
         let _caller = handle.map(|_| self.kernel.cache.lookups.register_caller(context.pid()));
         // The kernel names a handle only for `lseek`, and before a read without direct I/O.
-        self.get_attributes(context.pid(), number, handle.is_some()).await
+        self.get_attributes(context.pid(), number, handle.is_some(), None).await
     }
 
     async fn setattr(
@@ -315,7 +315,7 @@ impl AsyncFilesystem for Dispatcher {
                     flags,
                 )?;
             }
-            match self.open_node(context, &mut node, flags).await {
+            match self.open_node(context, &mut node, flags, is_new).await {
                 // Another client has removed the file before its hold, and the kernel would retry only once.
                 Err(Errno::ENOENT) if Instant::now() < deadline => {}
                 Err(error) => return Err(self.namespace.request_new_lookup(&node, error)),
@@ -326,7 +326,7 @@ impl AsyncFilesystem for Dispatcher {
             Some(file) => file.fetch_status().await?,
             None => VersionStatus::default(),
         };
-        let (number, entry) = self.namespace.register_node(node, status);
+        let (number, entry) = self.namespace.register_node(node, Some(status));
         self.files.track_open(number, open.handle, flags).await?;
         Ok((entry, open.into_response(get_request_id(context))?))
     }
@@ -534,10 +534,7 @@ impl AsyncFilesystem for Dispatcher {
             let writer = open_file.get_writer().ok_or(Errno::ENXIO)?;
             return writer.append_position.find_correction().ok_or(Errno::ENXIO);
         }
-        // Holes count as data.
-        let size = open_file.fetch_status().await?.size;
-        let position = if whence == Whence::Data { offset } else { size };
-        if offset < size { Ok(position) } else { Err(Errno::ENXIO) }
+        open_file.find_data_or_hole(offset, whence).await
     }
 
     async fn copy_file_range(

@@ -48,7 +48,7 @@ impl Dispatcher {
         if flags.0 & libc::O_TRUNC != 0 && node.selector.is_none() {
             self.namespace.clear_privileges(context.uid(), number).await?;
         }
-        let result = self.open_node(context, &mut node, flags).await;
+        let result = self.open_node(context, &mut node, flags, false).await;
         let result = result.map_err(|error| self.namespace.request_new_lookup(&node, error));
         if matches!(result, Err(Errno::ESTALE)) && node.is_open() {
             // The kernel repeats the open once.
@@ -68,9 +68,10 @@ impl Dispatcher {
         context: &RequestContext,
         node: &mut Node,
         flags: OpenFlags,
+        is_new: bool,
     ) -> Result<NewOpen<'_>> {
         let key = node.get_file_key()?;
         let list_locks = || self.locks.table.list_change_locks(context.uid(), &[key]);
-        self.files.open_file(context.pid(), node, flags, list_locks).await
+        self.files.open_file(context.pid(), node, flags, is_new, list_locks).await
     }
 }

@@ -1,4 +1,7 @@
 //! Tells the root group which files are open, so that they stay usable after they are removed.
+//!
+//! Most files are closed at once, so the hold of a reader or a creator is *deferred*: the lease of the
+//! name cache keeps its file, and the mount reports it only if it lasts or the name may be removed.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -8,18 +11,25 @@ use fuser::Errno;
 use parking_lot::Mutex;
 use piecelog_client::{Client, FileKey, GroupId};
 use piecelog_proto::namespace::{HoldFiles, MAX_HELD_FILES};
-use tokio::time::Instant;
+use tokio::sync::Notify;
+use tokio::time::{Instant, sleep};
 
 use crate::error::{Result, convert_error};
 use crate::saved_state::{SavedState, StateKey};
 
 /// A closed file stays held for up to this long, so that opening it again needs no request.
 const MAX_IDLE_DURATION: Duration = Duration::from_millis(500);
+/// A deferred hold or pin that has lasted this long is sent. Until then, an expired lease can lose it.
+pub(crate) const DEFERRAL_DURATION: Duration = Duration::from_millis(100);
 const RELEASE_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// The number of the holds of each file, and since when it has had one.
+type OpenCounts = BTreeMap<FileKey, (usize, Instant)>;
 
 pub(crate) struct HeldFiles {
     client: Client,
-    open_counts: Mutex<BTreeMap<FileKey, usize>>,
+    open_counts: Mutex<OpenCounts>,
+    deferral: Notify,
     last_report: tokio::sync::Mutex<Report>,
 }
 
@@ -45,6 +55,7 @@ impl HeldFiles {
         Self {
             client,
             open_counts: Mutex::default(),
+            deferral: Notify::new(),
             last_report: Report { request, time: None }.into(),
         }
     }
@@ -63,21 +74,51 @@ impl HeldFiles {
     pub(crate) async fn hold_file(self: &Arc<Self>, key: FileKey) -> Result<OpenFileReference> {
         let hold = self.add_hold(key)?;
         let mut report = self.last_report.lock().await;
-        if report.time.is_none() || report.request.files.binary_search(&key).is_err() {
+        if !report.has_file(key) {
             self.send_report(&mut report).await?;
         }
         Ok(hold)
+    }
+
+    /// Returns a deferred hold, if the name cache then knows that the file `is_linked`.
+    pub(crate) fn defer_hold(
+        self: &Arc<Self>,
+        key: FileKey,
+        is_linked: impl FnOnce() -> bool,
+    ) -> Option<OpenFileReference> {
+        let hold = self.add_hold(key).ok().filter(|_| is_linked())?;
+        self.deferral.notify_one();
+        Some(hold)
+    }
+
+    /// Reports any deferred holds. A failure has been logged, and [`Self::renew_holds`] repeats it.
+    pub(crate) async fn send_new_holds(&self) {
+        let mut report = self.last_report.lock().await;
+        if !self.open_counts.lock().keys().all(|&key| report.has_file(key)) {
+            let _ = self.send_report(&mut report).await;
+        }
     }
 
     /// Repeats the holds before they expire, and releases those of closed files. It never returns.
     pub(crate) async fn renew_holds(&self) {
         loop {
             let renewal_interval = self.client.router().poll_lease_timeout() / 4;
-            tokio::time::sleep(MAX_IDLE_DURATION.min(renewal_interval)).await;
+            tokio::select! {
+                () = sleep(MAX_IDLE_DURATION.min(renewal_interval)) => {}
+                () = self.deferral.notified() => sleep(DEFERRAL_DURATION).await,
+            }
             let mut report = self.last_report.lock().await;
             let is_due = report.time.is_none_or(|time| time.elapsed() >= renewal_interval);
             let files = &report.request.files;
-            if (is_due && !files.is_empty()) || !self.open_counts.lock().keys().eq(files) {
+            let is_outdated = {
+                let open_counts = self.open_counts.lock();
+                files.iter().any(|key| !open_counts.contains_key(key))
+                    || open_counts.iter().any(|(key, (_, start_time))| {
+                        start_time.elapsed() >= DEFERRAL_DURATION
+                            && files.binary_search(key).is_err()
+                    })
+            };
+            if (is_due && !files.is_empty()) || is_outdated {
                 // A failure has been logged, and the next iteration repeats the request.
                 let _ = self.send_report(&mut report).await;
             }
@@ -112,25 +153,31 @@ impl HeldFiles {
     }
 }
 
+impl Report {
+    fn has_file(&self, key: FileKey) -> bool {
+        self.time.is_some() && self.request.files.binary_search(&key).is_ok()
+    }
+}
+
 impl Drop for OpenFileReference {
     fn drop(&mut self) {
         let mut open_counts = self.held_files.open_counts.lock();
-        if let Some(open_count @ 2..) = open_counts.remove(&self.key) {
-            open_counts.insert(self.key, open_count - 1);
+        if let Some((open_count @ 2.., start_time)) = open_counts.remove(&self.key) {
+            open_counts.insert(self.key, (open_count - 1, start_time));
         }
     }
 }
 
 /// The root group would refuse a longer report, and so let all holds of the mount expire.
-fn require_capacity(open_counts: &BTreeMap<FileKey, usize>) -> Result<()> {
+fn require_capacity(open_counts: &OpenCounts) -> Result<()> {
     if open_counts.len() < MAX_HELD_FILES { Ok(()) } else { Err(Errno::ENFILE) }
 }
 
-fn add_open(open_counts: &mut BTreeMap<FileKey, usize>, key: FileKey) -> Result<()> {
+fn add_open(open_counts: &mut OpenCounts, key: FileKey) -> Result<()> {
     if !open_counts.contains_key(&key) {
         require_capacity(open_counts)?;
     }
-    *open_counts.entry(key).or_default() += 1;
+    open_counts.entry(key).or_insert((0, Instant::now())).0 += 1;
     Ok(())
 }
 

@@ -5,6 +5,7 @@ pub(crate) mod ambiguous_opens;
 pub(crate) mod failed_reads;
 pub(crate) mod handles;
 pub(crate) mod holds;
+pub(crate) mod holes;
 pub(crate) mod open;
 pub(crate) mod parallel_readahead;
 pub(crate) mod pending_version;
@@ -12,6 +13,7 @@ pub(crate) mod pinned_version;
 pub(crate) mod prefetch;
 pub(crate) mod saved_opens;
 pub(crate) mod saved_writes;
+pub(crate) mod shared_reads;
 pub(crate) mod status;
 pub(crate) mod unfinished_calls;
 pub(crate) mod writer;
@@ -19,7 +21,7 @@ pub(crate) mod writer;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use piecelog_client::Client;
+use piecelog_client::{Client, NamespaceCache};
 
 use crate::files::handles::{HandleTable, OpenFile};
 use crate::files::holds::HeldFiles;
@@ -30,6 +32,7 @@ pub(crate) struct Files {
     client: Client,
     kernel: Arc<KernelState>,
     pub(crate) opens: HandleTable<OpenFile>,
+    pub(crate) names: NamespaceCache,
     pub(crate) held_files: Arc<HeldFiles>,
     private_numbers: Mutex<PrivateNumbers>,
 }
@@ -39,6 +42,7 @@ impl Files {
         let held_files = Arc::new(HeldFiles::new(client.clone(), &kernel.saved));
         let counter_start = kernel.saved.get_counter_start();
         Self {
+            names: NamespaceCache::new(client.clone()),
             client,
             kernel,
             opens: HandleTable::new(counter_start),

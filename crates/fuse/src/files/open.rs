@@ -7,7 +7,7 @@ use std::sync::{Arc, OnceLock};
 
 use fuser::asynchronous::OpenResponse;
 use fuser::{Errno, FileHandle, FopenFlags, INodeNo, OpenAccMode, OpenFlags};
-use piecelog_client::{File, RequiredLocks, Snapshot, VersionSelector};
+use piecelog_client::{RequiredLocks, VersionSelector};
 
 use crate::caller::thread_status::{StatField, find_process_id, read_stat_field};
 use crate::error::{Result, convert_error};
@@ -17,7 +17,6 @@ use crate::files::parallel_readahead::ParallelReadahead;
 use crate::files::pinned_version::PinnedVersion;
 use crate::files::saved_writes::SavedWrites;
 use crate::files::writer::Writer;
-use crate::kernel_cache::attributes::VersionStatus;
 use crate::kernel_cache::nodes::Node;
 
 /// An open file of which the kernel has not been told. Dropping it closes the file.
@@ -74,12 +73,13 @@ impl Files {
         Ok(())
     }
 
-    /// Opens `node`. The truncation of `O_TRUNC` requires the result of `list_locks`.
+    /// Opens `node`, whose file this call has created if it `is_new`. The truncation of `O_TRUNC` requires the result of `list_locks`.
     pub(crate) async fn open_file(
         &self,
         thread_id: u32,
         node: &mut Node,
         flags: OpenFlags,
+        is_new: bool,
         list_locks: impl FnOnce() -> RequiredLocks,
     ) -> Result<NewOpen<'_>> {
         let key = node.get_file_key()?;
@@ -98,14 +98,23 @@ impl Files {
             self.kernel.require_read_guard()?;
         }
         let handle = self.opens.allocate_handle();
-        let hold = self.held_files.hold_file(key).await?;
+        let is_linked = || self.names.is_linked(node.entry.id, &node.key);
+        let hold =
+            (is_snapshot || is_new).then(|| self.held_files.defer_hold(key, is_linked)).flatten();
+        let is_deferred = hold.is_some();
+        let hold = match hold {
+            Some(hold) => hold,
+            None => self.held_files.hold_file(key).await?,
+        };
         let (file, access) = if is_snapshot {
             let (file, selector) =
                 (self.client.attach_file(key, 0), node.selector.clone().unwrap_or_default());
             let reported = node.reported_status.filter(|_| first_open.is_none());
-            let snapshot = pin_with_reported_size(&file, selector.clone(), reported).await?;
-            let (file, version) =
-                (snapshot.file().clone(), PinnedVersion::new(snapshot, &selector).await?);
+            if !is_deferred && reported.is_some() {
+                // The file may have been deleted before its hold, and the open may need no pin.
+                file.stat().await.map_err(convert_error)?;
+            }
+            let version = PinnedVersion::open(&file, &selector, reported).await?;
             if let Some(Access::Snapshot(first)) = first_open.as_ref().map(|file| &file.access) {
                 require_shareable_node(first.get_status().version == version.get_status().version)?;
                 first.record_reopen();
@@ -113,7 +122,10 @@ impl Files {
             }
             (file, Access::Snapshot(Box::new(version)))
         } else {
-            let file = self.client.open_key(key).await.map_err(convert_error)?;
+            let file = match is_deferred {
+                true => self.client.attach_file(key, 0),
+                false => self.client.open_key(key).await.map_err(convert_error)?,
+            };
             if flags.0 & libc::O_TRUNC != 0 {
                 let file = file.require_locks(list_locks());
                 let truncation = match file.stat().await.map_err(convert_error)?.size {
@@ -179,20 +191,4 @@ fn require_shareable_node(is_shareable: bool) -> Result<()> {
         "refusing to reopen a file at another version; open its path in a directory of the mount"
     );
     Err(Errno::ESTALE)
-}
-
-/// Pins `selector`, or the `reported` version if the size has changed since. `sendfile`, `splice`,
-/// `copy_file_range` and `mmap` use the size that the kernel fetched earlier in the same `open`.
-async fn pin_with_reported_size(
-    file: &File,
-    selector: VersionSelector,
-    reported: Option<VersionStatus>,
-) -> Result<Snapshot> {
-    let snapshot = file.pin(selector).await.map_err(convert_error)?;
-    match reported.filter(|status| status.size != snapshot.size()) {
-        Some(status) => {
-            file.pin(VersionSelector::Number(status.version)).await.map_err(convert_error)
-        }
-        None => Ok(snapshot),
-    }
 }

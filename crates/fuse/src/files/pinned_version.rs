@@ -3,10 +3,13 @@
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use piecelog_client::{Snapshot, VersionSelector};
+use piecelog_client::{Environment, File, Snapshot, VersionSelector};
+use piecelog_runtime::Task;
 
-use crate::error::Result;
+use crate::error::{Result, convert_error};
+use crate::files::holds::DEFERRAL_DURATION;
 use crate::files::prefetch::Prefetcher;
+use crate::files::shared_reads::find_content;
 use crate::files::status::describe_snapshot;
 use crate::kernel_cache::attributes::VersionStatus;
 
@@ -20,6 +23,7 @@ pub(crate) struct State {
     pub(crate) usage: Usage,
     /// Whether a shared `fcntl` lock has found this version read and superseded.
     pub(crate) is_superseded_by_lock: bool,
+    _deferred_pin: Option<Task>,
 }
 
 /// What depends on a pinned version, in ascending order.
@@ -34,10 +38,51 @@ pub(crate) enum Usage {
 impl PinnedVersion {
     pub(crate) async fn new(snapshot: Snapshot, selector: &VersionSelector) -> Result<Self> {
         let status = describe_snapshot(&snapshot, selector).await?;
-        let prefetcher = Arc::new(Prefetcher::new(snapshot));
+        Ok(Self::from_prefetcher(Prefetcher::new(snapshot, None), status, None))
+    }
+
+    /// Opens `selector`, of which the kernel has fetched the `reported` status in the same `open`.
+    ///
+    /// `sendfile`, `splice`, `copy_file_range` and `mmap` use that size, so the result has it too.
+    pub(crate) async fn open(
+        file: &File,
+        selector: &VersionSelector,
+        reported: Option<VersionStatus>,
+    ) -> Result<Self> {
+        if let Some(status) = reported
+            && let Some(content) = find_content(file.key(), status.version, status.size)
+        {
+            // Only a copy, or the successor of a killed mount, needs the pin.
+            let snapshot = file.attach_snapshot(status.version, status.size);
+            let prefetcher = Prefetcher::new(snapshot.clone(), Some(content));
+            let pin = Environment::from_current_runtime().spawn(async move {
+                tokio::time::sleep(DEFERRAL_DURATION).await;
+                snapshot.keep_pinned();
+            });
+            return Ok(Self::from_prefetcher(prefetcher, status, Some(pin)));
+        }
+        let mut snapshot = file.pin(selector.clone()).await.map_err(convert_error)?;
+        if let Some(status) = reported.filter(|status| status.size != snapshot.size()) {
+            snapshot =
+                file.pin(VersionSelector::Number(status.version)).await.map_err(convert_error)?;
+        }
+        match reported.filter(|status| status.version == snapshot.version()) {
+            Some(status) => {
+                Ok(Self::from_prefetcher(Prefetcher::new(snapshot, None), status, None))
+            }
+            None => Self::new(snapshot, selector).await,
+        }
+    }
+
+    fn from_prefetcher(
+        prefetcher: Prefetcher,
+        status: VersionStatus,
+        _deferred_pin: Option<Task>,
+    ) -> Self {
+        let (prefetcher, usage) = (Arc::new(prefetcher), Usage::Unread);
         let state =
-            State { prefetcher, status, usage: Usage::Unread, is_superseded_by_lock: false };
-        Ok(Self { state: Mutex::new(state) })
+            State { prefetcher, status, usage, is_superseded_by_lock: false, _deferred_pin };
+        Self { state: Mutex::new(state) }
     }
 
     pub(crate) fn get_status(&self) -> VersionStatus {

@@ -12,13 +12,16 @@ use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{Shared, try_join_all};
 use parking_lot::Mutex;
-use piecelog_client::{ByteRange, Environment, Snapshot};
+use piecelog_client::{ByteRange, Environment, ErrorKind, Snapshot};
 use piecelog_runtime::Task;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
 use crate::error::{Result, convert_read_error};
+use crate::files::shared_reads::read_shared_range;
 
 const CHUNK_BYTES: u64 = 1 << 20;
+/// A file of up to this size is fetched whole, so that a later open needs no pin.
+const MAX_SMALL_FILE_BYTES: u64 = 256 << 10;
 const MAX_DISTANCE_BYTES: u64 = 32 << 20;
 /// The kernel's own readahead requests arrive out of order by up to this distance.
 const REORDER_BYTES: u64 = 2 << 20;
@@ -32,6 +35,8 @@ type Chunk = Shared<Task<piecelog_client::Result<Bytes>>>;
 
 pub(crate) struct Prefetcher {
     pub(crate) snapshot: Snapshot,
+    /// The whole version, if it was in memory at the open.
+    content: Option<Bytes>,
     state: Arc<Mutex<State>>,
 }
 
@@ -46,25 +51,48 @@ struct State {
 }
 
 impl Prefetcher {
-    pub(crate) fn new(snapshot: Snapshot) -> Self {
-        Self { snapshot, state: Arc::default() }
+    pub(crate) fn new(snapshot: Snapshot, content: Option<Bytes>) -> Self {
+        Self { snapshot, content, state: Arc::default() }
     }
 
     pub(crate) async fn read_range(&self, offset: u64, length: u64) -> Result<Bytes> {
-        let range = ByteRange::new(offset, self.snapshot.size().min(offset + length));
+        let size = self.snapshot.size();
+        let range = ByteRange::new(offset.min(size), size.min(offset + length));
+        if range.is_empty() {
+            return Ok(Bytes::new());
+        }
+        if self.content.is_some() || size <= MAX_SMALL_FILE_BYTES {
+            let content = match self.content.clone() {
+                Some(content) => Ok(content),
+                None => read_shared_range(&self.snapshot, ByteRange::new(0, size)).await,
+            };
+            // Corruption elsewhere in the file must not fail this read.
+            match content {
+                Err(error) if error.kind == ErrorKind::Corruption => {}
+                content => {
+                    return Ok(content
+                        .map_err(convert_read_error)?
+                        .slice(range.start as usize..range.end as usize));
+                }
+            }
+        }
         if let Some(chunks) = self.select_chunks(range)
             && let Ok(chunks) = try_join_all(chunks).await
         {
             return Ok(extract_range(chunks, range));
         }
-        self.snapshot.read(offset, length).await.map_err(convert_read_error)
+        match read_shared_range(&self.snapshot, range).await {
+            // The shared range may be larger.
+            Err(error) if error.kind == ErrorKind::Corruption => {
+                self.snapshot.read(offset, length).await
+            }
+            result => result,
+        }
+        .map_err(convert_read_error)
     }
 
     /// Returns the chunks that cover `range` if the reader is sequential, and starts later ones.
     fn select_chunks(&self, range: ByteRange) -> Option<Vec<Chunk>> {
-        if range.is_empty() {
-            return None;
-        }
         let mut state = self.state.lock();
         if range.start.abs_diff(state.span.end) > REORDER_BYTES {
             *state = State { span: range, ..State::default() };
@@ -97,7 +125,9 @@ impl Prefetcher {
 
     fn start_chunk(&self, index: u64) -> Chunk {
         let snapshot = self.snapshot.clone();
-        let read = async move { snapshot.read(index * CHUNK_BYTES, CHUNK_BYTES).await };
+        let range =
+            ByteRange::new(index * CHUNK_BYTES, snapshot.size().min((index + 1) * CHUNK_BYTES));
+        let read = async move { read_shared_range(&snapshot, range).await };
         Environment::from_current_runtime().spawn(read).shared()
     }
 }

@@ -18,7 +18,7 @@ pub(crate) async fn describe_snapshot(
         .await
         .map_err(convert_error)?
         .unwrap_or(0);
-    Ok(VersionStatus { version, size: snapshot.size(), commit_unix_ms })
+    Ok(VersionStatus { version, size: snapshot.size(), commit_unix_ms, hole_bytes: 0 })
 }
 
 impl Files {

@@ -20,6 +20,8 @@ pub(crate) struct VersionStatus {
     pub(crate) size: u64,
     /// The time of the commit, or of any later change of the tag that selects the version.
     pub(crate) commit_unix_ms: u64,
+    /// A lower bound, which is 0 for a version that has been selected by its number or a tag.
+    pub(crate) hole_bytes: u64,
 }
 
 impl VersionStatus {
@@ -32,7 +34,8 @@ impl VersionStatus {
 
 impl From<FileStatus> for VersionStatus {
     fn from(status: FileStatus) -> Self {
-        Self { version: status.version, size: status.size, commit_unix_ms: status.modified_unix_ms }
+        let FileStatus { version, size, modified_unix_ms: commit_unix_ms, hole_bytes, .. } = status;
+        Self { version, size, commit_unix_ms, hole_bytes }
     }
 }
 
@@ -77,7 +80,7 @@ pub(crate) fn build_attributes(node: &Node, status: VersionStatus) -> FileAttr {
     FileAttr {
         ino,
         size,
-        blocks: status.size.div_ceil(512),
+        blocks: status.size.saturating_sub(status.hole_bytes).div_ceil(512),
         atime: node.entry.accessed_unix_ns.map_or(time, convert_from_unix_ns),
         mtime: time,
         ctime: convert_from_unix_ns(changed.unix_ns),

@@ -1,7 +1,7 @@
 //! The locks and fences that a change depends on.
 
 use fuser::Errno;
-use piecelog_client::{ErrorKind, File, FileKey, RequiredLocks};
+use piecelog_client::{ErrorKind, File, FileKey, FileStatus, RequiredLocks};
 use piecelog_proto::namespace::Location;
 
 use crate::error::{Result, convert_error};
@@ -45,8 +45,8 @@ impl Locks {
     }
 }
 
-/// Fails with `ESTALE` if a restore has fenced `file`.
-pub(crate) async fn confirm_fence(file: &File) -> Result<()> {
-    let is_fenced = file.stat().await.map_err(convert_error)?.fence_count > file.fence_count();
-    if is_fenced { Err(Errno::ESTALE) } else { Ok(()) }
+/// Returns the status of `file`, or `ESTALE` if a restore has fenced it.
+pub(crate) async fn confirm_fence(file: &File) -> Result<FileStatus> {
+    let status = file.stat().await.map_err(convert_error)?;
+    if status.fence_count > file.fence_count() { Err(Errno::ESTALE) } else { Ok(status) }
 }

@@ -7,7 +7,7 @@ use piecelog_proto::namespace::{AttributeChanges, Inode, ModificationTime, Names
 
 use crate::error::Result;
 use crate::files::handles::OpenFile;
-use crate::kernel_cache::attributes::build_attributes;
+use crate::kernel_cache::attributes::{VersionStatus, build_attributes};
 use crate::kernel_cache::nodes::Node;
 use crate::locks::change_checks::confirm_fence;
 use crate::namespace::Namespace;
@@ -23,14 +23,15 @@ pub(crate) struct TimeChanges {
 }
 
 impl Namespace {
-    /// Stores `changes` and `times`, and returns the updated node `number`.
+    /// Stores `changes` and `times`, and returns the updated node `number`. It also returns the
+    /// latest status of the file, if it has needed that.
     pub(crate) async fn store_attributes(
         &self,
         user_id: Option<u32>,
         number: INodeNo,
         changes: AttributeChanges,
         times: TimeChanges,
-    ) -> Result<Node> {
+    ) -> Result<(Node, Option<VersionStatus>)> {
         let node = self.kernel.get_node(number)?;
         // The kernel has authorized the caller from its cached owner, which may precede a `chown`.
         if node.entry.owner.is_some()
@@ -39,10 +40,10 @@ impl Namespace {
         {
             return Err(Errno::ESTALE);
         }
-        let inode = self.send_attributes(user_id, &node, changes, times).await;
-        let inode = inode.map_err(|error| self.request_new_lookup(&node, error))?;
+        let result = self.send_attributes(user_id, &node, changes, times).await;
+        let (inode, status) = result.map_err(|error| self.request_new_lookup(&node, error))?;
         self.kernel.nodes.lock().get_node(number)?.record_inode(inode);
-        Ok(Node { entry: inode, ..node })
+        Ok((Node { entry: inode, ..node }, status))
     }
 
     /// Must precede each change of the content of the node `number`. It clears the setuid and setgid
@@ -58,7 +59,8 @@ impl Namespace {
         if has_privileges && user_id != Some(0) {
             let changes = AttributeChanges { clears_privileges: true, ..Default::default() };
             let node = self.kernel.get_node(number)?;
-            let inode = self.send_attributes(user_id, &node, changes, Default::default()).await?;
+            let (inode, _) =
+                self.send_attributes(user_id, &node, changes, Default::default()).await?;
             self.kernel.nodes.lock().get_node(number)?.record_inode(inode);
         }
         Ok(())
@@ -70,13 +72,14 @@ impl Namespace {
         node: &Node,
         mut changes: AttributeChanges,
         mut times: TimeChanges,
-    ) -> Result<Inode> {
+    ) -> Result<(Inode, Option<VersionStatus>)> {
         let locks = self.locks.table.list_change_locks(user_id, node.entry.get_file().as_slice());
-        if let Some(open_file) = OpenFile::from_node(node).filter(|file| !file.is_snapshot()) {
-            confirm_fence(&open_file.file).await?;
-        }
-        if let Some(time) = times.modified {
-            let status = self.files.fetch_status(node).await?;
+        let status = match OpenFile::from_node(node).filter(|file| !file.is_snapshot()) {
+            Some(open_file) => Some(confirm_fence(&open_file.file).await?.into()),
+            None if times.modified.is_some() => Some(self.files.fetch_status(node).await?),
+            None => None,
+        };
+        if let Some((time, status)) = times.modified.zip(status) {
             let (unix_ns, version) = (convert_to_unix_ns(time)?, status.version);
             changes.modified = Some(ModificationTime { unix_ns, version });
             // An access time that was never set follows the modification time, but not this change.
@@ -88,7 +91,7 @@ impl Namespace {
         }
         changes.accessed_unix_ns = times.accessed.map(convert_to_unix_ns).transpose()?;
         let change = NamespaceChange::SetAttributes { location: node.entry.id.into(), changes };
-        self.apply_change(change, Default::default(), &locks).await
+        Ok((self.apply_change(change, Default::default(), &locks).await?, status))
     }
 }
 

@@ -46,16 +46,20 @@ impl Namespace {
         let child = self.locate_child(parent, name)?;
         let mut node = self.find_node(&child).await?;
         loop {
-            self.hold_if_retried(&node).await?;
+            let is_held = self.hold_if_retried(&node).await?;
+            if !is_held && node.selector.is_none() {
+                // The kernel fetches the attributes again before it uses the size.
+                self.directory_lookups.record_lookup(thread_id, &node).await?;
+                return Ok(self.register_node(node, None).1);
+            }
             match self.files.fetch_status(&node).await {
                 // A rename may have replaced the file since the path was resolved.
                 Err(Errno::ENOENT | Errno::EINVAL) => {}
                 status => {
-                    self.directory_lookups.record_lookup(thread_id, &node).await?;
                     let status = status?;
                     node.needs_version_number =
                         self.files.has_open_of_moved_tag(thread_id, &node, status.version);
-                    return Ok(self.register_node(node, status).1);
+                    return Ok(self.register_node(node, Some(status)).1);
                 }
             }
             let previous_kind = node.entry.kind;
@@ -69,9 +73,10 @@ impl Namespace {
     pub(crate) fn register_node(
         &self,
         mut node: Node,
-        status: VersionStatus,
+        reported_status: Option<VersionStatus>,
     ) -> (INodeNo, EntryResponse) {
-        (node.reported_status, node.cached_size) = (Some(status), status.size);
+        let status = reported_status.unwrap_or_default();
+        (node.reported_status, node.cached_size) = (reported_status, status.size);
         let attributes = build_attributes(&node, status);
         // In an entry, `ino` is the node. Programs see only the `ino` of a later `getattr`.
         let attributes = FileAttr { ino: self.kernel.nodes.lock().add_lookup(node), ..attributes };
@@ -87,6 +92,7 @@ impl Namespace {
         options: ChangeOptions,
         locks: &RequiredLocks,
     ) -> Result<Inode> {
+        let options = ChangeOptions { author: self.files.names.get_id(), ..options };
         let result = self.client.change_namespace_under_locks(change, options, locks).await;
         result.map_err(convert_namespace_error)
     }
@@ -109,7 +115,7 @@ impl Namespace {
         }
         let locks = self.locks.table.list_change_locks(Some(creator.owner.uid), &[]);
         let node = Node::new(key, self.apply_change(change, options, &locks).await?);
-        Ok(self.register_node(node, VersionStatus::default()).1)
+        Ok(self.register_node(node, None).1)
     }
 
     /// Gives the inode of the node `number` the further entry `target`.
@@ -131,8 +137,7 @@ impl Namespace {
         let inode = self.apply_change(change, Default::default(), &locks).await;
         let node = Node::new(key, inode.map_err(|error| self.request_new_lookup(&source, error))?);
         self.files.invalidate_attributes(|other| other.entry.id == node.entry.id);
-        // The kernel fetches the size again before it uses it.
-        Ok(self.register_node(node, source.reported_status.unwrap_or_default()).1)
+        Ok(self.register_node(node, None).1)
     }
 
     /// Returns the node, and whether this call has created its file.
@@ -212,19 +217,18 @@ impl Namespace {
     }
 
     /// Resolves `NAME` or, if that does not exist, `NAME@SELECTOR`.
-    async fn find_node(&self, ChildEntry { key, location }: &ChildEntry) -> Result<Node> {
-        match self.look_up(location).await {
+    async fn find_node(&self, ChildEntry { key, .. }: &ChildEntry) -> Result<Node> {
+        match self.look_up(key).await {
             Err(Errno::ENOENT) => {}
-            result => return Ok(Node::new(key.clone(), result?.inode)),
+            result => return Ok(Node::new(key.clone(), result?)),
         }
         let (name, selector) = key.name.rsplit_once('@').ok_or(Errno::ENOENT)?;
         let selector = match selector {
             "" => Some(VersionSelector::Latest),
             text => Some(parse_selector(text).map_err(|_| Errno::ENOENT)?),
         };
-        let location = Location::from_name(key.directory, name).map_err(|_| Errno::ENOENT)?;
-        let node =
-            Node::new(EntryKey::new(key.directory, name), self.look_up(&location).await?.inode);
+        let key = EntryKey::new(key.directory, name);
+        let node = Node::new(key.clone(), self.look_up(&key).await?);
         match node.entry.kind {
             EntryKind::File(_) => Ok(Node { selector, ..node }),
             _ => Err(Errno::ENOENT),

@@ -2,6 +2,7 @@
 
 use std::ffi::{OsStr, OsString};
 use std::path::PathBuf;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use fuser::{Errno, INodeNo, XattrFlags};
@@ -19,9 +20,9 @@ const FILE_KEY_NAME: &str = "user.piecelog.file_key";
 impl Namespace {
     pub(crate) async fn read_link(&self, number: INodeNo) -> Result<PathBuf> {
         let node = self.kernel.get_node(number)?;
-        let details = self.client.fetch_details(node.entry.id.into()).await.map_err(convert_error);
-        let (_, details) = details.map_err(|error| self.request_new_lookup(&node, error))?;
-        details.link_target.map(PathBuf::from).ok_or(Errno::EINVAL)
+        let details = self.files.names.get_details(&node.entry).await.map_err(convert_error);
+        let details = details.map_err(|error| self.request_new_lookup(&node, error))?;
+        details.link_target.as_ref().map(PathBuf::from).ok_or(Errno::EINVAL)
     }
 
     pub(crate) async fn get_extended_attribute(
@@ -54,9 +55,9 @@ impl Namespace {
         user_id: Option<u32>,
         number: INodeNo,
     ) -> Result<Vec<OsString>> {
-        let names = self.fetch_extended_attributes(number).await?.extended_attributes.into_keys();
-        let is_visible = |name: &String| user_id == Some(0) || !name.starts_with("trusted.");
-        Ok(names.filter(is_visible).map(OsString::from).collect())
+        let details = self.fetch_extended_attributes(number).await?;
+        let is_visible = |name: &&String| user_id == Some(0) || !name.starts_with("trusted.");
+        Ok(details.extended_attributes.keys().filter(is_visible).map(OsString::from).collect())
     }
 
     /// A `value` of `None` removes the attribute.
@@ -95,11 +96,11 @@ impl Namespace {
         Ok(())
     }
 
-    async fn fetch_extended_attributes(&self, number: INodeNo) -> Result<InodeDetails> {
-        let id = self.kernel.get_node(number)?.entry.id;
-        match self.client.fetch_details(id.into()).await.map_err(convert_error) {
-            Err(Errno::ENOENT) => Ok(InodeDetails::default()),
-            result => Ok(result?.1),
+    async fn fetch_extended_attributes(&self, number: INodeNo) -> Result<Arc<InodeDetails>> {
+        let inode = self.fetch_inode(number).await?;
+        match self.files.names.get_details(&inode).await.map_err(convert_error) {
+            Err(Errno::ENOENT) => Ok(Arc::default()),
+            result => result,
         }
     }
 }

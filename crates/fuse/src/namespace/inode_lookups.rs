@@ -1,10 +1,9 @@
-//! Fetches the attributes of a node from the root group, by its inode ID.
+//! Fetches the attributes that the root group stores, through the name cache.
 
 use std::time::Duration;
 
 use fuser::{Errno, INodeNo};
-use piecelog_client::{Inode, Location};
-use piecelog_proto::namespace::ResolvedInode;
+use piecelog_client::{EntryKey, Inode};
 use tokio::time::sleep;
 
 use crate::error::{Result, convert_error};
@@ -16,8 +15,8 @@ use crate::namespace::Namespace;
 const OPEN_ENTRY_TIMEOUT: Duration = Duration::from_secs(1);
 
 impl Namespace {
-    pub(crate) async fn look_up(&self, location: &Location) -> Result<ResolvedInode> {
-        self.client.resolve_location(location, false).await.map_err(convert_error)
+    pub(crate) async fn look_up(&self, key: &EntryKey) -> Result<Inode> {
+        self.files.names.find_entry(key).await.map_err(convert_error)?.ok_or(Errno::ENOENT)
     }
 
     /// Returns the current attributes of `node`. One that has been removed keeps its last attributes.
@@ -25,17 +24,15 @@ impl Namespace {
     /// The kernel resolves `..` from its cache. A directory that another machine has moved to another
     /// parent therefore gives `ESTALE`, until a lookup of its new path has corrected that cache.
     pub(crate) async fn fetch_inode(&self, number: INodeNo) -> Result<Inode> {
-        let id = self.kernel.get_node(number)?.entry.id;
-        let result = self.look_up(&id.into()).await;
+        let Node { entry, key, .. } = self.kernel.get_node(number)?;
+        let result = self.files.names.get_child(entry.id, &key).await.map_err(convert_error);
         let Node { entry, key, .. } = self.kernel.get_node(number)?;
         match result {
-            Ok(ResolvedInode { inode, parent: Some(parent), .. })
-                if inode.is_directory() && parent != key.directory =>
-            {
+            Ok((inode, Some(parent))) if inode.is_directory() && parent != key.directory => {
                 Err(Errno::ESTALE)
             }
             Err(Errno::ENOENT) => Ok(Inode { link_count: 0, ..entry }),
-            result => Ok(result?.inode),
+            result => Ok(result?.0),
         }
     }
 

@@ -14,8 +14,9 @@ pub(crate) type Listing = Vec<(String, INodeNo, FileType)>;
 impl Namespace {
     pub(crate) async fn list_directory(&self, number: INodeNo) -> Result<Listing> {
         let id = self.kernel.get_node(number)?.entry.id;
-        let listing = self.client.list_inodes(&id.into()).await.map_err(convert_error)?;
-        let directories = [(".", id), ("..", listing.directory.parent.unwrap_or(id))]
+        let (directory, entries) =
+            self.files.names.list_directory(id).await.map_err(convert_error)?;
+        let directories = [(".", id), ("..", directory.parent.unwrap_or(id))]
             .map(|(name, id)| (name.to_owned(), get_other_number(id), FileType::Directory));
         let describe_entry = |(name, inode): (String, Inode)| {
             let number = match inode.kind {
@@ -24,6 +25,6 @@ impl Namespace {
             };
             (name, number, get_file_type(inode.kind))
         };
-        Ok(directories.into_iter().chain(listing.entries.into_iter().map(describe_entry)).collect())
+        Ok(directories.into_iter().chain(entries.into_iter().map(describe_entry)).collect())
     }
 }

@@ -33,7 +33,8 @@ impl Namespace {
         Errno::ESTALE
     }
 
-    pub(crate) async fn hold_if_retried(&self, node: &Node) -> Result<()> {
+    /// Returns whether it has held the file, which may have been deleted before that.
+    pub(crate) async fn hold_if_retried(&self, node: &Node) -> Result<bool> {
         let request_time = self.retried_paths.0.lock().get(&node.key).copied();
         if let EntryKind::File(key) = node.entry.kind
             && request_time.is_some_and(|time| time.elapsed() < RETRY_TIMEOUT)
@@ -43,7 +44,8 @@ impl Namespace {
                 tokio::time::sleep(RETRY_TIMEOUT).await;
                 drop(hold);
             });
+            return Ok(true);
         }
-        Ok(())
+        Ok(false)
     }
 }

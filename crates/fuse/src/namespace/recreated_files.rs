@@ -51,7 +51,7 @@ impl RemovedFiles {
 impl Namespace {
     /// Holds the file of `child`, which is about to be removed, if it has tags.
     pub(crate) async fn hold_tagged_file(&self, child: &ChildEntry) -> Result<Option<RemovedFile>> {
-        let inode = self.look_up(&child.location).await?.inode;
+        let inode = self.look_up(&child.key).await?;
         let Some(key) = inode.get_file() else { return Ok(None) };
         let has_tags =
             match self.client.attach_file(key, 0).list_tags().await.map_err(convert_error) {

@@ -179,8 +179,9 @@ impl Layers {
             result = requests => result?,
             result = stop => result,
             () = self.files.held_files.renew_holds() => Ok(()),
+            () = self.files.names.maintain_lease(|| self.files.held_files.send_new_holds()) => Ok(()),
         };
-        self.files.held_files.release_holds().await;
+        tokio::join!(self.files.names.close(), self.files.held_files.release_holds());
         result
     }
 }

@@ -10,7 +10,7 @@ use super::*;
 
 #[derive(Serialize)]
 enum Command<'a> {
-    Change { request: current::ChangeNamespace, unix_ms: u64 },
+    Change { request: Box<current::ChangeNamespace>, unix_ms: u64 },
     FinishCreation { file: &'a FileKey, result: &'a Result<(), Error>, unix_ms: u64 },
     FinishDeletion { file: &'a FileKey },
     HoldFiles(&'a HoldFiles),
@@ -40,10 +40,10 @@ impl Serialize for NamespaceCommand {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         let command = match *self {
             Self::Change { ref request, unix_ms } => {
-                Command::Change { request: request.convert(Default::default()), unix_ms }
+                Command::Change { request: request.convert(Default::default()).into(), unix_ms }
             }
             Self::ChangeIf { ref request, ref options, unix_ms } => {
-                Command::Change { request: request.convert(options.convert()), unix_ms }
+                Command::Change { request: request.convert(options.convert()).into(), unix_ms }
             }
             Self::FinishCreation { ref file, ref result, unix_ms } => {
                 Command::FinishCreation { file, result, unix_ms }

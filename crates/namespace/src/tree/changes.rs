@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use piecelog_proto::limits::MAX_PATH_BYTES;
 use piecelog_proto::namespace::{
-    ChangeOptions, EntryKey, EntryKind, Inode, InodeChange, InodeDetails, Location, MAX_LINK_COUNT,
-    ModificationTime, NamespaceEvent,
+    CacheId, ChangeOptions, EntryKey, EntryKind, Inode, InodeChange, InodeDetails, Location,
+    MAX_LINK_COUNT, ModificationTime, NamespaceEvent,
 };
 use piecelog_proto::{InodeId, Result, format_error, require};
 
@@ -22,6 +22,7 @@ pub(crate) struct ChangeContext {
     pub feature_level: u32,
     /// The revision that the tree has after any change.
     pub revision: u64,
+    pub author: Option<CacheId>,
 }
 
 impl ChangeContext {
@@ -33,7 +34,8 @@ impl ChangeContext {
 
 impl DirectoryTree {
     pub(crate) fn begin_command(&self, unix_ms: u64, feature_level: u32) -> ChangeContext {
-        let context = ChangeContext { unix_ms, feature_level, revision: self.revision };
+        let context =
+            ChangeContext { unix_ms, feature_level, revision: self.revision, author: None };
         ChangeContext { revision: self.revision + u64::from(!context.is_legacy()), ..context }
     }
 
@@ -373,7 +375,8 @@ impl DirectoryTree {
         self.revision = revision;
         let inode = self.update_inode(id, |inode| inode.revision = revision);
         if !context.is_legacy() {
-            self.feed.push_event(NamespaceEvent { revision, inode: id, kind: inode.kind, change });
+            let (kind, author) = (inode.kind, context.author);
+            self.feed.push_event(NamespaceEvent { revision, inode: id, kind, change, author });
         }
         inode
     }

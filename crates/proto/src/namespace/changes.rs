@@ -2,7 +2,9 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{ExtendedAttributeChange, Inode, Location, ModificationTime, Owner, SpecialKind};
+use super::{
+    CacheId, ExtendedAttributeChange, Inode, Location, ModificationTime, Owner, SpecialKind,
+};
 use crate::log::LeaseHandle;
 use crate::{FileKey, GroupId, InodeId, Version};
 
@@ -134,6 +136,9 @@ pub struct ChangeOptions {
     pub creation_umask: u16,
     /// The owner of the inode that the change creates, but not of its parents.
     pub creation_owner: Option<Owner>,
+    /// The cache of the sender. A removal with one does not wait until open handles are refused.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub author: Option<CacheId>,
 }
 
 /// What the last entry of `location` must be at the moment when the root group applies a change.

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use super::{EntryKey, EntryKind};
+use super::{CacheId, EntryKey, EntryKind};
 use crate::InodeId;
 
 /// Returns the events of the revisions after `after_revision`. If there are none yet, the leader
@@ -32,6 +32,9 @@ pub struct NamespaceEvent {
     pub inode: InodeId,
     pub kind: EntryKind,
     pub change: InodeChange,
+    /// See [`super::ChangeOptions::author`].
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub author: Option<CacheId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -40,4 +43,14 @@ pub enum InodeChange {
     Unlinked(EntryKey),
     Moved { source: EntryKey, target: EntryKey },
     AttributesSet,
+}
+
+impl InodeChange {
+    pub fn list_entries(&self) -> Vec<&EntryKey> {
+        match self {
+            Self::Linked(entry) | Self::Unlinked(entry) => vec![entry],
+            Self::Moved { source, target } => vec![source, target],
+            Self::AttributesSet => Vec::new(),
+        }
+    }
 }

@@ -26,6 +26,7 @@ mod long_waits;
 mod membership;
 mod monitoring;
 mod moved_nodes;
+mod name_caches;
 mod namespace;
 mod operator_requests;
 mod outages;

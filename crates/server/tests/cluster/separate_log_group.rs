@@ -5,8 +5,8 @@ use std::time::Duration;
 use piecelog_client::{Client, File};
 use piecelog_proto::cluster::NodeRoles;
 use piecelog_proto::membership::{NodeChange, RecoverGroups};
-use piecelog_proto::namespace::HoldFiles;
-use piecelog_proto::{ErrorKind, GroupId, NodeId};
+use piecelog_proto::namespace::{HoldFiles, Location, NamespaceChange};
+use piecelog_proto::{ErrorKind, GroupId, InodeId, NodeId};
 use tokio::time::{Instant, sleep};
 
 use crate::fixture::{TestCluster, call_root, change_node, create_spec, run_unstarted};
@@ -59,16 +59,24 @@ fn a_new_hold_does_not_wait_for_the_replacement_of_an_earlier_one() {
         let new_file = client.create("/new", false).await.unwrap();
         call_root(&client, build_hold(1, &[&old_file])).await.unwrap();
         log_indexes[1..].iter().for_each(|&index| cluster.cut_power(index));
+        // A rename would not take effect without the log group, but a removal and its backup do.
+        let error = client.remove("/file").await.unwrap_err();
+        assert_eq!(error.kind, ErrorKind::OutcomeUnknown);
+        let inode = client
+            .resolve_location(&InodeId::from(old_file.key().id).into(), false)
+            .await
+            .unwrap()
+            .inode;
+        let change =
+            NamespaceChange::LinkBackup { location: Location::parse("/file").unwrap(), inode };
         let add_hold = async {
-            while client.lookup("/new").await.is_ok() {
-                sleep(Duration::from_millis(100)).await;
-            }
+            sleep(Duration::from_secs(1)).await;
             let start_time = Instant::now();
             call_root(&client, build_hold(2, &[&old_file, &new_file])).await.unwrap();
             assert!(start_time.elapsed() < Duration::from_millis(500));
         };
-        let (rename, ()) = futures::join!(client.rename("/new", "/file", true), add_hold);
-        assert_eq!(rename.unwrap_err().kind, ErrorKind::OutcomeUnknown);
+        let (replacement, ()) = futures::join!(client.change_namespace(change), add_hold);
+        assert_eq!(replacement.unwrap_err().kind, ErrorKind::OutcomeUnknown);
     });
 }
 
