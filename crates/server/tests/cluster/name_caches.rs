@@ -38,6 +38,8 @@ struct Mount {
 impl Mount {
     async fn start(cluster: &TestCluster, index: usize) -> Self {
         let machine = cluster.simulation.add_machine(&format!("mount-{index}"));
+        // Only a call without a request then takes no time.
+        cluster.simulation.network.set_added_latency(machine.host(), Duration::from_millis(1));
         let environment = machine.start_process();
         let options = ClientOptions { timeout: Duration::from_secs(600), ..Default::default() };
         let connect = Client::connect(environment.clone(), cluster.configs.client.clone(), options);
@@ -214,7 +216,7 @@ fn check_seed(seed: u64) {
             let mut rng = SmallRng::from_rng(rng);
             cluster.simulation.network.set_added_latency(
                 mount.machine.host(),
-                Duration::from_millis(rng.random_range(0..20)),
+                Duration::from_millis(rng.random_range(1..20)),
             );
             readers.push(mount.environment.spawn(async move {
                 while progress.mode.load(Relaxed) < STEP_COUNT {

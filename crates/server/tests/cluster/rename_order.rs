@@ -171,6 +171,8 @@ fn a_rename_waits_only_for_the_log_groups_of_its_files() {
         client.rename("/empty", "/moved", false).await.unwrap();
         let error = client.rename("/run", "/old", false).await.unwrap_err();
         assert_eq!(error.kind, ErrorKind::OutcomeUnknown);
+        // The last attempt would otherwise take effect when the group returns.
+        sleep(Duration::from_secs(5)).await;
         let restart = cluster.start_nodes(log_indexes[1..].iter().copied());
         futures::join!(client.rename("/run/grid", "/grid", false), restart).0.unwrap();
     });

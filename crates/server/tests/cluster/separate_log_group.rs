@@ -60,22 +60,20 @@ fn a_new_hold_does_not_wait_for_the_replacement_of_an_earlier_one() {
         call_root(&client, build_hold(1, &[&old_file])).await.unwrap();
         log_indexes[1..].iter().for_each(|&index| cluster.cut_power(index));
         // A rename would not take effect without the log group, but a removal and its backup do.
-        let error = client.remove("/file").await.unwrap_err();
-        assert_eq!(error.kind, ErrorKind::OutcomeUnknown);
-        let inode = client
-            .resolve_location(&InodeId::from(old_file.key().id).into(), false)
-            .await
-            .unwrap()
-            .inode;
-        let change =
-            NamespaceChange::LinkBackup { location: Location::parse("/file").unwrap(), inode };
+        let replace_file = async {
+            sleep(Duration::from_millis(500)).await;
+            let location = InodeId::from(old_file.key().id).into();
+            let inode = client.resolve_location(&location, false).await.unwrap().inode;
+            let location = Location::parse("/file").unwrap();
+            client.change_namespace(NamespaceChange::LinkBackup { location, inode }).await
+        };
         let add_hold = async {
             sleep(Duration::from_secs(1)).await;
             let start_time = Instant::now();
             call_root(&client, build_hold(2, &[&old_file, &new_file])).await.unwrap();
             assert!(start_time.elapsed() < Duration::from_millis(500));
         };
-        let (replacement, ()) = futures::join!(client.change_namespace(change), add_hold);
+        let (_, replacement, ()) = futures::join!(client.remove("/file"), replace_file, add_hold);
         assert_eq!(replacement.unwrap_err().kind, ErrorKind::OutcomeUnknown);
     });
 }

@@ -226,7 +226,8 @@ async fn inject_fault(cluster: &mut TestCluster, machines: &[Machine], recorder:
 fn histories_with_random_faults_keep_the_promises() {
     let seed_count = std::env::var("PIECELOG_SEED_COUNT").map_or(3, |count| count.parse().unwrap());
     let lost_count = Cell::new(0);
-    for seed in 0..seed_count {
+    // Further seeds run until one has revoked a delegation.
+    for seed in (0..).take_while(|&seed| seed < seed_count || seed < 20 && lost_count.get() == 0) {
         run_unstarted(seed, create_spec(3), async |cluster| {
             cluster.start_nodes(0..3).await;
             let recorder = Recorder::new(Instant::now());
