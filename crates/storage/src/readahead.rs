@@ -17,7 +17,7 @@ use crate::disk::ContainerName;
 
 const REGION_BYTES: u64 = 1 << 20;
 /// A disk request costs about as much as transferring this many bytes.
-const BYTES_PER_REQUEST: u64 = 64 << 10;
+const BYTES_PER_REQUEST: u64 = 16 << 10;
 /// Longer ranges are not counted, because a region has too few of them for a load to gain.
 const MAX_SMALL_RANGE_BYTES: usize = 16 << 10;
 /// The counts restart after this time.
@@ -83,10 +83,10 @@ mod tests {
         let name = ContainerName { kind: ContainerKind::Volume, sequence: 1 };
         let ranges = [(5 * REGION_BYTES, 100), (0, MAX_SMALL_RANGE_BYTES + 1)];
         for (pause, expected) in
-            [(Duration::ZERO, vec![5; 6]), (INTERVAL / 25, vec![5; 4]), (INTERVAL / 10, vec![])]
+            [(Duration::ZERO, vec![5; 6]), (INTERVAL / 100, vec![5; 4]), (INTERVAL / 50, vec![])]
         {
             let (mut counts, mut due_indexes) = (ReadCounts::default(), Vec::new());
-            for _ in 0..100 {
+            for _ in 0..400 {
                 due_indexes.extend(counts.add_reads(name, &ranges));
                 tokio::time::advance(pause).await;
             }

@@ -59,7 +59,7 @@ impl DiskReadLimit {
 pub(super) struct LimitedFile {
     limit: DiskReadLimit,
     residency: PageResidency,
-    /// tmpfs refuses `RWF_NOWAIT`, and has no device for which a read of cached pages could wait.
+    /// tmpfs refuses `RWF_NOWAIT`, and its pages wait for a device only as the process's own do.
     is_on_tmpfs: bool,
 }
 
@@ -73,7 +73,7 @@ impl LimitedFile {
     }
 
     pub(super) fn is_cached(&self, range: (u64, usize)) -> bool {
-        self.residency.is_cached(range)
+        self.is_on_tmpfs || self.residency.is_cached(range)
     }
 }
 

@@ -48,19 +48,24 @@ impl LocatedFragment {
         Some((file, plan?))
     }
 
-    /// `buffer` receives the whole chunks, so that the response holds only the fragment.
+    /// A fragment that is much shorter than its chunks is copied out of `buffer`, so that the response
+    /// does not hold the rest. Another one takes `buffer` with it.
     fn read_verified(&self, buffer: &mut Vec<u8>) -> Option<OpenedFragment> {
-        (self.read.span.len() <= STEP_BYTES).then_some(())?;
+        let (span, chunk_bytes) = (&self.read.span, self.read.count_chunk_bytes());
+        (span.len() <= STEP_BYTES).then_some(())?;
         let (file, ChunkPlan { checksums, ranges }) = self.plan_chunks()?;
         buffer.clear();
-        let is_read =
-            ranges.iter().all(|&(offset, length)| file.append_cached(offset, length, buffer));
-        (is_read && verify_chunks(buffer, &checksums)).then(|| {
-            let span = &self.read.span;
-            let data = &buffer[span.start as usize % CHUNK_BYTES..][..span.len()];
-            let status = FragmentStatus::Found { checksum: compute_checksum(data) };
-            (status, vec![DataSource::Memory(Bytes::copy_from_slice(data))])
-        })
+        buffer.reserve_exact(chunk_bytes);
+        let append_range = |&(offset, length): &_| file.append_cached(offset, length, buffer);
+        (ranges.iter().all(append_range) && verify_chunks(buffer, &checksums)).then_some(())?;
+        let start = span.start as usize % CHUNK_BYTES;
+        let range = start..start + span.len();
+        let checksum = compute_checksum(&buffer[range.clone()]);
+        let data = match 2 * span.len() < buffer.capacity() {
+            true => Bytes::copy_from_slice(&buffer[range]),
+            false => Bytes::from(std::mem::take(buffer)).slice(range),
+        };
+        Some((FragmentStatus::Found { checksum }, vec![DataSource::Memory(data)]))
     }
 
     /// Extents below `min_length` are copied, because each file range costs a send of its own.
