@@ -6,7 +6,10 @@ use std::time::Duration;
 pub struct RaftOptions {
     /// The time between heartbeats, and the resolution of all timeouts.
     pub tick_interval: Duration,
-    /// Followers start an election shortly after the leader has been silent for this long.
+    /// Followers start an election within a tick after their leader has been silent for this long.
+    /// Heartbeats arrive at every tick whatever the round-trip time, so it can be short.
+    pub leader_timeout: Duration,
+    /// The time that an election may take, and for which a leader may have no answer from a quorum.
     pub election_timeout: Duration,
     /// A restarted replica whose disk is intact waits this long for a silent member.
     pub recovery_timeout: Duration,
@@ -40,6 +43,7 @@ impl Default for RaftOptions {
     fn default() -> Self {
         Self {
             tick_interval: Duration::from_millis(50),
+            leader_timeout: Duration::from_millis(250),
             election_timeout: Duration::from_millis(400),
             recovery_timeout: Duration::from_millis(500),
             slow_leader_timeout: Duration::from_millis(1500),

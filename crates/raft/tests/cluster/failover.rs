@@ -29,9 +29,9 @@ fn a_killed_leader_is_replaced_before_the_election_timeout() {
 }
 
 #[test]
-fn a_silent_leader_is_replaced_after_the_election_timeout() {
-    check_failover(750, |cluster| cluster.cut_power(&[1]));
-    check_failover(750, |cluster| cluster.machines[&1].pause_process());
+fn a_silent_leader_is_replaced_after_the_leader_timeout() {
+    check_failover(480, |cluster| cluster.cut_power(&[1]));
+    check_failover(480, |cluster| cluster.machines[&1].pause_process());
 }
 
 #[test]
@@ -53,7 +53,7 @@ fn a_leader_with_a_slow_network_is_replaced() {
 #[test]
 fn a_leader_with_a_very_slow_network_is_replaced_like_a_silent_one() {
     for latency in [200, 250, 400].map(Duration::from_millis) {
-        check_failover(750, |cluster| cluster.simulation.network.set_added_latency("1", latency));
+        check_failover(480, |cluster| cluster.simulation.network.set_added_latency("1", latency));
     }
 }
 
