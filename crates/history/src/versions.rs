@@ -185,7 +185,12 @@ impl VersionLog {
             && self.infos.has_valid_chunks()
             && self.timestamps.has_valid_chunks()
             && versions.all(|version| version < self.get_next())
-            && self.holds.iter().map(|(&version, hold)| (version, hold.count)).eq(hold_counts)
+            && self.iter_holds().eq(hold_counts)
+    }
+
+    /// Iterates over the held versions and their numbers of holders.
+    pub fn iter_holds(&self) -> impl Iterator<Item = (Version, u64)> {
+        self.holds.iter().map(|(&version, hold)| (version, hold.count))
     }
 
     pub fn has_holds(&self) -> bool {
@@ -264,6 +269,11 @@ impl VersionLog {
 
     pub fn raise_floor(&mut self, floor: Version, context: &mut Context) {
         let (previous_floor, floor_index) = (self.get_floor(), self.numbering.get_index(floor));
+        assert!(
+            (previous_floor..=self.get_latest()).contains(&floor),
+            "I6: the floor moves from {previous_floor} to {floor}, with the latest version {}",
+            self.get_latest()
+        );
         context.totals.version_count -= floor_index - self.infos.get_indexes().start;
         self.infos.remove_before(floor_index);
         let index = self.timestamps.partition_point(|timestamp| timestamp.version <= floor);

@@ -92,6 +92,8 @@ impl LogGroup {
     }
 
     fn start_term(&self, term: u64) {
+        let status = self.replica.get_status();
+        assert!(!status.is_recovering, "I9: a replica serves term {term} with {status:?}");
         // While the state is locked, no lease can be opened and miss the new table.
         let state = self.replica.read_state();
         *self.leader_state.lock() = Some(LeaderState {

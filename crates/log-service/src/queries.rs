@@ -220,7 +220,11 @@ fn resolve_read(group: Arc<LogGroup>, request: ResolveRead, responder: Responder
         },
         is_from_node,
         evaluate: |state, request| {
-            state.resolve_read(request.file.id, &request.selector, &request.ranges)
+            let plan = state.resolve_read(request.file.id, &request.selector, &request.ranges)?;
+            if let VersionSelector::Number(version) = request.selector {
+                assert_eq!(plan.version, version, "I4: a read resolves another version");
+            }
+            Ok(plan)
         },
         find_costly_file: |state, request| {
             state.is_costly_read(request, MAX_LOCKED_QUERY_UNITS).then_some(request.file.id)

@@ -94,6 +94,7 @@ impl File {
         let (end, written_bytes) =
             record.map_or((0, 0), |record| (record.end, record.written_bytes));
         self.versions.push_version(kind, min_size.max(end), written_bytes, context);
+        assert_eq!(self.versions.get_latest(), version, "I2: a commit must create one version");
         let scope =
             if context.has_feature_level(1) { PruningScope::DueBlocks } else { PruningScope::All };
         self.index.prune_blocks(scope, &self.versions, context);

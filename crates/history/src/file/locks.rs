@@ -10,7 +10,7 @@ mod grants;
 use piecelog_proto::log::locks::{
     Lock, LockKind, LockMode, MAX_LOCKS_PER_FILE, REMOVAL_MARKER, SetLock,
 };
-use piecelog_proto::{ByteRange, Error, FileId, LeaseId, Result, format_error};
+use piecelog_proto::{ByteRange, Error, FileId, LeaseId, Result, Sequence, format_error};
 use serde::{Deserialize, Serialize};
 use triomphe::Arc;
 
@@ -36,6 +36,15 @@ impl LockTable {
     /// Returns the number of held locks, expired locks and waiting requests.
     pub fn count_locks(&self) -> usize {
         self.held.len() + self.expired.len() + self.waiting.len()
+    }
+
+    /// Iterates over the state and the lease of each lock, and the sequence of each that waits.
+    pub fn iter_locks(&self) -> impl Iterator<Item = (&str, LeaseId, Option<Sequence>, Lock)> {
+        let held = self.held.iter().map(|&(lease, lock)| ("held lock", lease, None, lock));
+        let expired = self.expired.iter().map(|&(lease, lock)| ("expired lock", lease, None, lock));
+        let waiting = (self.waiting.iter())
+            .map(|&((lease, sequence), lock)| ("awaited lock", lease, Some(sequence), lock));
+        held.chain(expired).chain(waiting)
     }
 
     pub fn find_conflict(&self, lease: LeaseId, lock: &Lock) -> Option<Lock> {

@@ -82,10 +82,13 @@ impl ResultMap {
         self.older.values_mut().chain(self.newest.iter_mut().map(|(_, result)| result))
     }
 
+    pub fn iter(&self) -> impl Iterator<Item = (Sequence, &StoredResult)> {
+        self.older.iter().chain(self.newest.iter().map(|(sequence, result)| (*sequence, result)))
+    }
+
     /// Iterates over the sequence, file and version of each pin.
     pub fn iter_pins(&self) -> impl Iterator<Item = (Sequence, FileId, Version)> {
-        let newest = self.newest.iter().map(|(sequence, result)| (*sequence, result));
-        self.older.iter().chain(newest).filter_map(|(sequence, result)| match result {
+        self.iter().filter_map(|(sequence, result)| match result {
             StoredResult::Holding(Resource::Pin { file, pinned }) => {
                 Some((sequence, *file, pinned.version))
             }

@@ -1,17 +1,20 @@
 //! The digest with which the replicas of a log group compare their states.
 //!
-//! It covers what reads and reclamation depend on, and nothing that depends on a replica's own
+//! It covers what reads, locks, repeated requests and reclamation depend on, and nothing that depends on a replica's own
 //! snapshots, such as the packing of blocks. A change of the records needs a new [`DIGEST_VERSION`].
 
 use piecelog_proto::FileId;
 use piecelog_proto::digest::SetDigest;
+use piecelog_proto::log::CommitResult;
 
 use super::LogState;
+use crate::Output;
 use crate::file::File;
-use crate::leases::LeaseTable;
+use crate::pieces::SequenceKey;
+use crate::leases::{LeaseTable, Resource, StoredResult};
 use crate::packs::{PackContent, PackTable};
 
-pub const DIGEST_VERSION: u32 = 1;
+pub const DIGEST_VERSION: u32 = 2;
 
 impl LogState {
     /// Returns a function that computes the digest of the current state. The call itself takes
@@ -50,6 +53,16 @@ fn add_file(digest: &mut SetDigest, id: FileId, file: &File) {
     for (index, extent) in file.index.extents.iter_from(0) {
         digest.add_record("extent", (id, index, extent.blocks, extent.get_encoding()));
     }
+    for (version, count) in file.versions.iter_holds() {
+        digest.add_record("hold", (id, version, count));
+    }
+    for pin in file.iter_timed_pins() {
+        digest.add_record("timed pin", (id, pin.version, pin.pending_duration, pin.deadline_ms));
+    }
+    for (index, (state, lease, sequence, lock)) in file.locks.iter_locks().enumerate() {
+        let lock = (lock.kind as u8, lock.owner, lock.range.start, lock.range.end, lock.mode as u8);
+        digest.add_record(state, (id, index, lease, sequence, lock));
+    }
     for (block_index, block) in file.index.blocks.iter_from(0) {
         for entry in block.iter_newer(Default::default()) {
             let rows = entry.get_rows(0);
@@ -65,6 +78,35 @@ fn add_leases(digest: &mut SetDigest, leases: &LeaseTable) {
         digest.add_record("lease", (id, lease.is_active(), lease.get_settled_end()));
         for (sequence, _) in lease.pieces.iter_live().flatten() {
             digest.add_record("piece", (id, sequence));
+        }
+        for (sequence, result) in lease.results.iter() {
+            add_result(digest, (id, sequence), result);
+        }
+    }
+}
+
+/// Omits the message of an error, which a release may change.
+fn add_result(digest: &mut SetDigest, request: SequenceKey, result: &StoredResult) {
+    match result {
+        StoredResult::Succeeded(output) => match *output {
+            Output::Done => digest.add_record("done", request),
+            Output::Pending => digest.add_record("pending", request),
+            Output::Lease(lease) => digest.add_record("opened", (request, lease)),
+            Output::Tagged(version) => digest.add_record("tagged", (request, version)),
+            Output::Pinned(pinned) => digest.add_record("pinned", (request, pinned.version)),
+            Output::Committed(CommitResult { version, previous_size, fence_count }) => {
+                digest.add_record("committed", (request, version, previous_size, fence_count));
+            }
+        },
+        StoredResult::Failed(error) => digest.add_record("failed", (request, error.kind as u8)),
+        StoredResult::Holding(Resource::Pin { file, pinned }) => {
+            digest.add_record("pin", (request, file, pinned.version));
+        }
+        StoredResult::Holding(Resource::CollectiveRank { file, name }) => {
+            digest.add_record("rank", (request, file, name));
+        }
+        StoredResult::Holding(Resource::LockWait { file }) => {
+            digest.add_record("lock wait", (request, file));
         }
     }
 }

@@ -53,7 +53,13 @@ impl LogState {
 
     pub fn list_dead_pieces(&self, request: &ListDeadPieces) -> Vec<DeadPieces> {
         let cursors = request.cursors.iter();
-        cursors.map(|&(group, cursor)| self.context.deaths.list_deaths(group, cursor)).collect()
+        let Context { deaths, leases, .. } = &self.context;
+        let pages = Vec::from_iter(cursors.map(|&(group, cursor)| deaths.list_deaths(group, cursor)));
+        for &piece in pages.iter().flat_map(|page| &page.pieces) {
+            let state = leases.get_piece_state(piece);
+            assert_eq!(state, PieceState::Dead, "I6: piece {piece:?} is in a death queue");
+        }
+        pages
     }
 
     pub fn list_live_pieces(&self, request: &ListLivePieces) -> Result<LivePieces> {

@@ -170,6 +170,12 @@ impl LogState {
         }
         let lease =
             self.context.leases.get_mut(header.lease.id).expect("a request removes no lease");
+        assert!(
+            !lease.is_settled(header.sequence),
+            "I2: request {} of lease {} has run although it is settled",
+            header.sequence,
+            header.lease.id
+        );
         lease.results.insert(header.sequence, result);
         response
     }

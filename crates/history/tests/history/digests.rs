@@ -2,8 +2,9 @@
 
 use std::collections::BTreeSet;
 
-use piecelog_history::DIGEST_VERSION;
-use piecelog_proto::Version;
+use piecelog_history::{Command, DIGEST_VERSION};
+use piecelog_proto::log::locks::{Lock, LockKind, LockMode, SetLock};
+use piecelog_proto::{ByteRange, Version};
 
 use crate::harness::*;
 
@@ -23,10 +24,37 @@ fn states_with_equal_versions_and_sizes_differ_by_their_runs_and_tags() {
     assert_eq!(BTreeSet::from(digests).len(), states.len());
 }
 
+/// The file and the leases of these states are equal in all else.
+#[test]
+fn states_differ_by_their_locks_pins_and_stored_results() {
+    let lock_range = |harness: &mut Harness, end| {
+        let (kind, range, mode) = (LockKind::Fcntl, ByteRange::new(0, end), LockMode::Exclusive);
+        let lock = Lock { kind, owner: 1, process_id: 1, range, mode, is_ofd_wait: false };
+        let header = harness.create_header();
+        let request = SetLock { header, file: FILE, lock, poll_timeout: None };
+        harness.apply(Command::SetLock(request)).unwrap();
+    };
+    let requests: [&dyn Fn(&mut Harness); 6] = [
+        &|_| {},
+        &|harness| lock_range(harness, 1),
+        &|harness| lock_range(harness, 2),
+        &|harness| _ = harness.acquire_pin(FILE, Version(0)).unwrap(),
+        &|harness| _ = harness.acquire_pin(FILE, Version(1)).unwrap(),
+        &|harness| _ = harness.acquire_pin(FILE, Version(2)).unwrap_err(),
+    ];
+    let digests = requests.map(|send_request| {
+        let mut harness = Harness::default();
+        harness.write_range(0, 100);
+        send_request(&mut harness);
+        harness.state.prepare_digest()()
+    });
+    assert_eq!(BTreeSet::from(digests).len(), requests.len());
+}
+
 /// During a rolling upgrade, replicas with another digest of the same version count as diverged.
 #[test]
 fn the_digest_changes_only_with_its_version() {
-    assert_eq!((DIGEST_VERSION, compute_digest(20, "a", 1)), (1, 11292854697616697917));
+    assert_eq!((DIGEST_VERSION, compute_digest(20, "a", 1)), (2, 17746607221999146996));
 }
 
 #[test]
