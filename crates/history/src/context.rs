@@ -21,6 +21,8 @@ use crate::{HistoryOptions, Revisions};
 const TIMER_UNITS: usize = 32;
 /// The memory of an unpacked entry.
 pub(crate) const ENTRY_BYTES: u64 = 80;
+/// The memory of an idle file without its versions and extents.
+const FILE_BYTES: u64 = 260;
 /// The memory of a block without its entries.
 pub(crate) const EMPTY_BLOCK_BYTES: u64 = 300;
 /// The memory of a lease that remains only for its live pieces.
@@ -98,6 +100,8 @@ pub(crate) struct Context {
     pub totals: Totals,
     pub sealed_totals: SealedTotals,
     pub revisions: Revisions,
+    /// The files that have not been deleted. Restoring them counts them again.
+    pub file_count: u64,
     /// The entries that are visible runs of images. Restoring the blocks counts them again.
     pub image_run_count: u64,
     /// The memory that packing saves in this replica. It must not affect replicated state.
@@ -129,6 +133,7 @@ impl Context {
             totals: Totals::default(),
             sealed_totals: SealedTotals::default(),
             revisions: Revisions::default(),
+            file_count: 0,
             image_run_count: 0,
             packing_saved_bytes: 0,
             reserved_index_bytes: 0,
@@ -206,7 +211,9 @@ impl Context {
     /// Counts everything but entries, from measured sizes that include allocation slack.
     fn count_other_bytes(&self) -> u64 {
         let lease_count = if self.has_feature_level(3) { self.leases.expired_count } else { 0 };
+        let file_count = if self.has_feature_level(4) { self.file_count } else { 0 };
         self.totals.block_count * EMPTY_BLOCK_BYTES
+            + file_count * FILE_BYTES
             + self.sealed_totals.memory_bytes
             + lease_count * EXPIRED_LEASE_BYTES
             + self.totals.version_count * 40

@@ -33,6 +33,7 @@ type BlockKey = (FileId, u64);
 
 /// The index of a log group between two commands.
 pub struct IndexSnapshot {
+    /// Omits the packed files, which have neither unsealed blocks nor partly shown pieces.
     pub(crate) files: OrdMap<FileId, Arc<File>>,
     pub(crate) leases: LeaseTable,
     pub(crate) pieces: PieceTable,
@@ -135,6 +136,7 @@ impl DeadChunkFinder {
         for (block, min_version) in self.schedule.take_due_visits(snapshot, changed_files) {
             self.visit_block(snapshot, block, min_version, &mut round);
         }
+        round.candidates.extend(self.schedule.sweep_packs(snapshot));
         self.dead_sizes.shrink_to(2 * self.dead_sizes.len());
         let mut candidates = std::mem::take(&mut round.candidates);
         candidates.sort_unstable();
@@ -233,7 +235,6 @@ impl DeadChunkFinder {
             let Some(piece) = entry.get_piece() else { continue };
             if entry.get_pack_number().is_some() {
                 // A pack counts its own references, and records each chunk's death as a change.
-                round.candidates.extend((min_version == Version(0)).then_some(piece.key));
                 continue;
             }
             let is_overwritten = ranges.iter().any(|range| range.overwritten_at >= min_version);

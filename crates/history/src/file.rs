@@ -214,6 +214,14 @@ impl File {
         self.versions.last_commit_ms.max(self.backlog_start_ms.unwrap_or(0))
     }
 
+    /// Returns whether the file exists, and has no lock, timer or unfinished collective tag.
+    pub fn has_only_versions(&self) -> bool {
+        !self.is_deleted
+            && self.locks.count_locks() == 0
+            && self.timers.is_empty()
+            && self.collective_tags.is_empty()
+    }
+
     pub fn is_removable(&self) -> bool {
         self.is_deleted
             && self.index.count_blocks() == 0

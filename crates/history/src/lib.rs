@@ -15,6 +15,7 @@ mod context;
 mod dead_chunks;
 mod deaths;
 mod file;
+mod file_table;
 mod index;
 mod leases;
 mod options;

@@ -24,6 +24,7 @@ mod stored_files;
 mod untagged_files;
 mod validation;
 
+use std::borrow::Cow;
 use std::ops::RangeInclusive;
 
 use imbl::{OrdMap, OrdSet};
@@ -45,13 +46,12 @@ use self::statistics::BusyFiles;
 pub use self::statistics::FileStatistics;
 use crate::context::{Budget, Clock, Context};
 use crate::file::File;
+use crate::file_table::FileTable;
 use crate::{Command, HistoryOptions, Output};
 
 pub struct LogState {
     group: GroupId,
-    files: OrdMap<FileId, Arc<File>>,
-    /// The number of `files` that have not been deleted.
-    file_count: u64,
+    files: FileTable,
     /// The IDs of deleted files, which a delayed command must not create again.
     tombstones: Arc<RangeInclusiveSet<u64>>,
     delegations: OrdMap<FileId, DelegationToken>,
@@ -66,8 +66,7 @@ impl LogState {
     pub fn new(group: GroupId, options: HistoryOptions) -> Self {
         Self {
             group,
-            files: OrdMap::new(),
-            file_count: 0,
+            files: FileTable::default(),
             tombstones: Arc::default(),
             delegations: OrdMap::new(),
             timers: OrdSet::new(),
@@ -163,11 +162,12 @@ impl LogState {
         if !self.is_allocated(id) {
             let file = File::new(retention, &mut self.context);
             self.insert_file(id, Arc::new(file));
+            self.files.pack_file(id);
         }
     }
 
     fn insert_file(&mut self, id: FileId, file: Arc<File>) {
-        self.file_count += u64::from(!file.is_deleted);
+        self.context.file_count += u64::from(!file.is_deleted);
         self.files.insert(id, file);
     }
 
@@ -185,9 +185,9 @@ impl LogState {
         self.remove_delegations(ids.clone());
         Arc::make_mut(&mut self.tombstones).insert(ids.start().0..=ids.end().0);
         let files = self.files.range(ids).filter(|(_, file)| !file.is_deleted);
-        for id in files.map(|(&id, _)| id).collect::<Vec<_>>() {
+        for id in files.map(|(id, _)| id).collect::<Vec<_>>() {
             self.update_stored_file(id, File::delete_content);
-            self.file_count -= 1;
+            self.context.file_count -= 1;
         }
     }
 
@@ -195,12 +195,16 @@ impl LogState {
         self.files.contains_key(&id) || self.tombstones.contains(&id.0)
     }
 
-    fn get_file(&self, id: FileId) -> Result<&Arc<File>> {
+    fn get_file(&self, id: FileId) -> Result<Cow<'_, Arc<File>>> {
         self.get_readable_file(id, &VersionSelector::Latest)
     }
 
     /// Also returns a deleted file if `selector` is the number of one of its pinned versions.
-    fn get_readable_file(&self, id: FileId, selector: &VersionSelector) -> Result<&Arc<File>> {
+    fn get_readable_file(
+        &self,
+        id: FileId,
+        selector: &VersionSelector,
+    ) -> Result<Cow<'_, Arc<File>>> {
         let file = self.files.get(&id).filter(|file| match selector {
             VersionSelector::Number(version) if file.is_deleted => file.is_pinned(*version),
             _ => !file.is_deleted,
@@ -227,7 +231,7 @@ impl LogState {
         id: FileId,
         update: impl FnOnce(&mut File, &mut Context) -> T,
     ) -> Option<T> {
-        let file = Arc::make_mut(self.files.get_mut(&id)?);
+        let file = self.files.get_mut(&id)?;
         self.context.changes.select_file(id);
         let now_ms = self.context.clock.now_ms;
         if file.maintenance_ms.is_none_or(|maintenance_ms| maintenance_ms > now_ms) {

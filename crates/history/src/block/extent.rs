@@ -111,11 +111,12 @@ impl Extent {
         let (blocks, byte_count) = (span.get_blocks(self.block_shift), span.entry.count_bytes());
         self.data_bytes += u64::from(byte_count);
         self.has_overwrites |= is_overwritten;
-        let is_whole = span.entry.get_pack_number().is_none()
-            && context
-                .pieces
-                .get(&piece.key)
-                .is_none_or(|counted| (span.entry.piece_offset, byte_count) == (0, counted.length));
+        if span.entry.get_pack_number().is_some() {
+            // A pack finds its own dead chunks.
+            return;
+        }
+        let is_whole = (context.pieces.get(&piece.key))
+            .is_none_or(|counted| (span.entry.piece_offset, byte_count) == (0, counted.length));
         if is_overwritten || !is_whole {
             self.partial_blocks |= blocks;
         } else {

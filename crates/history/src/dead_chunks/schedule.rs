@@ -1,14 +1,15 @@
 //! Decides which blocks may have new dead bytes.
 //!
 //! Bytes die when the floor reaches the entry that overwrote them, or when the last hold that shows
-//! them is released. A *sweep* visits all blocks slowly, for what died before this schedule began.
+//! them is released. A *sweep* visits all blocks and packs slowly, for what died before this schedule began.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use piecelog_proto::{FileId, Version};
+use piecelog_proto::{FileId, Sequence, Version};
 
 use super::{BlockKey, IndexSnapshot};
 use crate::block::{BLOCKS_PER_EXTENT, iter_offsets};
+use crate::packs::PACK_LEASE;
 use crate::pieces::SequenceKey;
 
 /// A round of the sweep ends at this many entries, blocks and files.
@@ -29,6 +30,8 @@ pub(super) struct Schedule {
     settlement_visits: BTreeMap<SequenceKey, BlockKey>,
     /// The next block of the running sweep.
     sweep_cursor: Option<BlockKey>,
+    /// Likewise, the number of its next pack.
+    pack_cursor: Option<u64>,
     pub is_sweep_requested: bool,
     pub has_finished_sweep: bool,
 }
@@ -48,7 +51,22 @@ impl Schedule {
 
     /// Returns whether no visit can become due without a change of a file.
     pub fn is_idle(&self) -> bool {
-        self.settlement_visits.is_empty() && self.sweep_cursor.is_none() && !self.is_sweep_requested
+        self.settlement_visits.is_empty() && !self.is_sweeping() && !self.is_sweep_requested
+    }
+
+    fn is_sweeping(&self) -> bool {
+        self.sweep_cursor.is_some() || self.pack_cursor.is_some()
+    }
+
+    /// Returns the packs of one round. It must follow [`Self::take_due_visits`].
+    pub fn sweep_packs(&mut self, snapshot: &IndexSnapshot) -> Vec<SequenceKey> {
+        let packs = self.pack_cursor.map(|start| snapshot.packs.by_number.iter_from(start));
+        let mut numbers = packs.into_iter().flatten().map(|(number, _)| number);
+        let swept = numbers.by_ref().take(SWEPT_ITEMS_PER_ROUND);
+        let pieces = swept.map(|number| (PACK_LEASE, Sequence(number))).collect();
+        self.pack_cursor = numbers.next();
+        self.has_finished_sweep |= !self.is_sweeping();
+        pieces
     }
 
     pub fn take_due_visits(
@@ -77,12 +95,11 @@ impl Schedule {
         {
             visits.insert(block, Version(0));
         }
-        if self.sweep_cursor.is_none() && std::mem::take(&mut self.is_sweep_requested) {
-            self.sweep_cursor = Some(BlockKey::default());
+        if !self.is_sweeping() && std::mem::take(&mut self.is_sweep_requested) {
+            (self.sweep_cursor, self.pack_cursor) = (Some(BlockKey::default()), Some(0));
         }
         self.sweep_cursor =
             self.sweep_cursor.and_then(|start| sweep_blocks(snapshot, start, &mut visits));
-        self.has_finished_sweep |= self.sweep_cursor.is_none();
         visits
     }
 }

@@ -1,5 +1,7 @@
 //! Clones, which depend on their source file until their copy is complete.
 
+use std::borrow::Cow;
+
 use piecelog_proto::cluster::RetentionPolicy;
 use piecelog_proto::log::VersionSelector;
 use piecelog_proto::{FileId, Result, Version};
@@ -20,9 +22,11 @@ impl LogState {
         if self.is_allocated(target) {
             return self.get_file(target).map(drop);
         }
-        let file = (self.get_readable_file(source, &VersionSelector::Number(version)).cloned())
-            .and_then(|file| file.clone_version(source, version, retention, &mut self.context))
-            .inspect_err(|_| self.delete_files(target..=target))?;
+        let file = (self
+            .get_readable_file(source, &VersionSelector::Number(version))
+            .map(Cow::into_owned))
+        .and_then(|file| file.clone_version(source, version, retention, &mut self.context))
+        .inspect_err(|_| self.delete_files(target..=target))?;
         self.get_stored_file_mut(source).versions.acquire_hold(version)?;
         self.insert_file(target, Arc::new(file));
         self.update_stored_file(target, File::advance_copies);
@@ -31,19 +35,22 @@ impl LogState {
 
     /// Returns the `sources` of an `IndexView` of `file`.
     pub(super) fn list_clone_sources(&self, file: &File) -> Vec<Arc<File>> {
-        let find_source = |file: &File| Some(self.files[&file.index.get_clone_source()?.0].clone());
+        let find_source = |file: &File| {
+            let source = self.files.get(&file.index.get_clone_source()?.0);
+            Some(source.expect("the source of a pending clone is held").into_owned())
+        };
         std::iter::successors(find_source(file), |source| find_source(source)).collect()
     }
 
-    /// Applies `update` to an existing file, and releases its source if that completes its clone.
+    /// Applies `update` to an unpacked file, and releases its source if that completes its clone.
     pub(super) fn update_with_sources<T>(
         &mut self,
         id: FileId,
         update: impl FnOnce(&mut File, &mut Context) -> T,
     ) -> T {
         self.context.changes.select_file(id);
-        self.context.clone_sources = self.list_clone_sources(&self.files[&id]);
-        let file = Arc::make_mut(&mut self.files[&id]);
+        self.context.clone_sources = self.list_clone_sources(&self.files.unpacked[&id]);
+        let file = Arc::make_mut(&mut self.files.unpacked[&id]);
         let source = file.index.get_clone_source();
         if let (Some((source_id, version)), Some(source_file)) =
             (source, self.context.clone_sources.first())
@@ -71,6 +78,6 @@ impl LogState {
 
     /// Schedules no maintenance.
     pub(super) fn get_stored_file_mut(&mut self, id: FileId) -> &mut File {
-        Arc::make_mut(&mut self.files[&id])
+        self.files.get_mut(&id).expect("the file is stored")
     }
 }

@@ -9,6 +9,7 @@ use piecelog_proto::log::{Change, Commit, LeaseHandle, ResolveRead, VersionSelec
 use piecelog_proto::publication::VersionAction;
 use piecelog_proto::record::Record;
 use piecelog_proto::{FileId, Version};
+use triomphe::Arc;
 
 use super::LogState;
 use crate::file::{File, TAG_REMOVAL_UNITS};
@@ -24,6 +25,8 @@ const MAX_CHEAP_ENTRY_COUNT: usize = 8;
 const MAX_ADMITTED_COPY_COUNT: usize = 256;
 /// The cost of a command apart from its size, and of deleting a file or releasing a pin.
 const BASE_UNITS: usize = 64;
+/// The cost of decoding a packed file twice.
+const UNPACKING_UNITS: usize = 256;
 /// One unit suffices to compare a request with this many locks.
 const LOCKS_PER_UNIT: usize = 2;
 
@@ -69,8 +72,8 @@ impl LogState {
         if let Command::DeleteFiles { files } = command {
             return self.iter_deletion_units(files.clone()).map(|(_, unit_count)| unit_count).sum();
         }
-        let Some((&id, file)) =
-            command.find_costly_file().and_then(|id| self.files.get_key_value(&id))
+        let Some((id, ref file)) =
+            command.find_costly_file().and_then(|id| Some((id, self.files.get(&id)?)))
         else {
             return BASE_UNITS;
         };
@@ -204,8 +207,11 @@ impl LogState {
         &self,
         ids: RangeInclusive<FileId>,
     ) -> impl Iterator<Item = (FileId, usize)> {
-        let files = (!ids.is_empty()).then(|| self.files.range(ids)).into_iter().flatten();
-        files.map(|(&id, file)| (id, BASE_UNITS + file.tags.count_tags() * TAG_REMOVAL_UNITS))
+        self.files.iter_ids(ids).map(|id| {
+            let file = self.files.unpacked.get(&id);
+            let count_tag_units = |file: &Arc<File>| file.tags.count_tags() * TAG_REMOVAL_UNITS;
+            (id, BASE_UNITS + file.map_or(UNPACKING_UNITS, count_tag_units))
+        })
     }
 
     /// Returns whether [`Command::AdvanceCopies`] should precede a further costly commit.

@@ -10,9 +10,10 @@ use piecelog_proto::log::CommitResult;
 use super::LogState;
 use crate::Output;
 use crate::file::File;
-use crate::pieces::SequenceKey;
+use crate::file_table::ALL_FILES;
 use crate::leases::{LeaseTable, Resource, StoredResult};
 use crate::packs::{PackContent, PackTable};
+use crate::pieces::SequenceKey;
 
 pub const DIGEST_VERSION: u32 = 2;
 
@@ -31,7 +32,7 @@ impl LogState {
         let delegations = self.delegations.clone();
         move || {
             delegations.iter().for_each(|delegation| digest.add_record("delegation", delegation));
-            files.iter().for_each(|(&id, file)| add_file(&mut digest, id, file));
+            files.range(ALL_FILES).for_each(|(id, file)| add_file(&mut digest, id, &file));
             add_leases(&mut digest, &leases);
             add_packs(&mut digest, &packs);
             digest.value()

@@ -51,7 +51,8 @@ pub struct ImageInputs {
 impl LogState {
     /// Iterates from `start` over the blocks of its file that may need its kind of image.
     pub fn iter_image_inputs(&self, start: ImageKey) -> impl Iterator<Item = ImageInputs> {
-        self.get_file(start.file).into_iter().flat_map(move |file| {
+        let file = self.files.unpacked.get(&start.file).filter(|file| !file.is_deleted);
+        file.into_iter().flat_map(move |file| {
             let find_successor = |&key: &ImageKey| {
                 find_key_from(file, ImageKey { block_index: key.block_index + 1, ..key })
             };
@@ -61,12 +62,13 @@ impl LogState {
     }
 
     pub fn get_image_inputs(&self, key: ImageKey) -> Option<ImageInputs> {
-        Some(self.describe_inputs(self.get_file(key.file).ok()?, key))
+        self.get_file(key.file).ok().map(|file| self.describe_inputs(&file, key))
     }
 
     /// Counts the pieces of a block's latest version that were written up to `version`.
     pub fn count_surviving_pieces(&self, file: FileId, block_index: u64, version: Version) -> u32 {
-        let block = self.files.get(&file).and_then(|file| file.index.blocks.get(block_index));
+        let block =
+            self.files.unpacked.get(&file).and_then(|file| file.index.blocks.get(block_index));
         block.map_or(0, |block| {
             block.usage.count_pieces().saturating_sub(block.count_runs_after(version))
         })

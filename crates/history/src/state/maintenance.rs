@@ -14,6 +14,8 @@ use crate::file::File;
 /// that compaction sees files become idle.
 const IDLE_TRACKING_MS: u64 = 120_000;
 const IDLE_CLOCK_INTERVAL_MS: u64 = 1000;
+/// A file is not packed if its next maintenance is due sooner.
+const MIN_PACKED_MS: u64 = 1000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) enum Timer {
@@ -79,16 +81,20 @@ impl LogState {
     }
 
     fn maintain_file(&mut self, id: FileId) {
-        let commit_count = self.files[&id].versions.count_new_versions();
+        let commit_count = self.get_stored_file_mut(id).versions.count_new_versions();
         self.busy_files.record_commits(id, commit_count, self.context.clock.now_ms);
         let maintenance_ms = self.update_with_sources(id, File::run_maintenance);
         let file = self.get_stored_file_mut(id);
         file.maintenance_ms = maintenance_ms;
         if file.is_removable() {
             self.context.totals.version_count -= 1;
-            self.files.remove(&id);
-        } else if let Some(maintenance_ms) = maintenance_ms {
-            self.timers.insert((maintenance_ms, Timer::MaintainFile(id)));
+            self.files.unpacked.remove(&id);
+            return;
+        }
+        self.timers.extend(maintenance_ms.map(|time_ms| (time_ms, Timer::MaintainFile(id))));
+        let min_time_ms = self.context.clock.now_ms.saturating_add(MIN_PACKED_MS);
+        if maintenance_ms.is_none_or(|time_ms| time_ms >= min_time_ms) {
+            self.files.pack_file(id);
         }
     }
 }

@@ -17,6 +17,7 @@ use crate::leases::{LeaseTable, Resource, StoredResult};
 
 /// A copy-on-write clone of the state that contains pins. Any thread may scan it.
 pub struct PinScanner {
+    /// A packed file has no timed pin.
     files: OrdMap<FileId, Arc<File>>,
     leases: LeaseTable,
     now_ms: u64,
@@ -75,7 +76,7 @@ impl PinScanner {
 impl LogState {
     /// Takes constant time.
     pub fn create_pin_scanner(&self) -> PinScanner {
-        let (files, leases) = (self.files.clone(), self.context.leases.clone());
+        let (files, leases) = (self.files.unpacked.clone(), self.context.leases.clone());
         PinScanner { files, leases, now_ms: self.get_clock_ms() }
     }
 

@@ -26,6 +26,6 @@ impl LogState {
             return None;
         };
         let index = record.runs.first()?.rows.offset >> self.context.options.block_bytes.ilog2();
-        self.files.get(&file.id)?.index.blocks.get(index)
+        self.files.unpacked.get(&file.id)?.index.blocks.get(index)
     }
 }

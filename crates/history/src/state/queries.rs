@@ -26,9 +26,9 @@ impl LogState {
         state.context.feature_level = self.context.feature_level;
         state.context.packs = self.context.packs.clone();
         let mut next_id = Some(id);
-        while let Some((&id, file)) = next_id.and_then(|id| self.files.get_key_value(&id)) {
-            state.insert_file(id, file.clone());
+        while let Some((id, file)) = next_id.and_then(|id| Some((id, self.files.get(&id)?))) {
             next_id = file.index.get_clone_source().map(|(source, _)| source);
+            state.insert_file(id, file.into_owned());
         }
         state
     }
@@ -51,7 +51,7 @@ impl LogState {
         let file = self.get_readable_file(file, selector)?;
         let selected = file.select_version(selector)?;
         let builder = PlanBuilder::new(self.group, selected, &self.context);
-        let view = IndexView { index: &file.index, sources: &self.list_clone_sources(file) };
+        let view = IndexView { index: &file.index, sources: &self.list_clone_sources(&file) };
         Ok(builder.resolve_ranges(view, ranges))
     }
 
@@ -124,7 +124,7 @@ impl LogState {
         let old_size = file.versions.get_info(request.old)?.size;
         let new_size = file.versions.get_info(request.new)?.size;
         let common = ByteRange::new(request.start, old_size.min(new_size));
-        let view = IndexView { index: &file.index, sources: &self.list_clone_sources(file) };
+        let view = IndexView { index: &file.index, sources: &self.list_clone_sources(&file) };
         let mut page = view.diff_versions(versions, common, &self.context);
         let tail = ByteRange::new(common.end.max(request.start), old_size.max(new_size));
         if page.next_start.is_none() && !tail.is_empty() {

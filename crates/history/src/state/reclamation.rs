@@ -29,7 +29,13 @@ impl LogState {
         let Context { leases, pieces, packs, .. } = &self.context;
         let (leases, pieces, packs) = (leases.clone(), pieces.clone(), packs.clone());
         let max_rewind_entries = self.context.options.max_rewind_entries;
-        IndexSnapshot { files: self.files.clone(), leases, pieces, packs, max_rewind_entries }
+        IndexSnapshot {
+            files: self.files.unpacked.clone(),
+            leases,
+            pieces,
+            packs,
+            max_rewind_entries,
+        }
     }
 
     pub fn get_piece_states(&self, request: &GetPieceStates) -> Result<Vec<PieceState>> {
@@ -54,7 +60,8 @@ impl LogState {
     pub fn list_dead_pieces(&self, request: &ListDeadPieces) -> Vec<DeadPieces> {
         let cursors = request.cursors.iter();
         let Context { deaths, leases, .. } = &self.context;
-        let pages = Vec::from_iter(cursors.map(|&(group, cursor)| deaths.list_deaths(group, cursor)));
+        let pages =
+            Vec::from_iter(cursors.map(|&(group, cursor)| deaths.list_deaths(group, cursor)));
         for &piece in pages.iter().flat_map(|page| &page.pieces) {
             let state = leases.get_piece_state(piece);
             assert_eq!(state, PieceState::Dead, "I6: piece {piece:?} is in a death queue");
@@ -71,18 +78,23 @@ impl LogState {
         Ok(self.list_file_pieces(file_ids, cursor))
     }
 
+    /// Bounds the time for which a page holds the state's lock.
+    pub(super) fn count_files_per_page(&self) -> usize {
+        self.context.options.max_plan_runs.div_ceil(8)
+    }
+
     pub(super) fn list_file_pieces(
         &self,
         file_ids: RangeInclusive<FileId>,
         cursor: LivePieceCursor,
     ) -> LivePieces {
         let mut page = LivePieces { pieces: Vec::new(), next_cursor: None };
-        'files: for (visited_count, (&id, file)) in self.files.range(file_ids).enumerate() {
-            if visited_count >= self.context.options.max_plan_runs {
+        'files: for (visited_count, (id, file)) in self.files.range(file_ids).enumerate() {
+            if visited_count >= self.count_files_per_page() {
                 page.next_cursor = Some(LivePieceCursor { file: id, block_index: 0 });
                 break;
             }
-            let view = IndexView { index: &file.index, sources: &self.list_clone_sources(file) };
+            let view = IndexView { index: &file.index, sources: &self.list_clone_sources(&file) };
             for block_index in
                 view.iter_blocks(if id == cursor.file { cursor.block_index } else { 0 })
             {

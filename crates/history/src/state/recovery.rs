@@ -3,6 +3,7 @@
 use piecelog_proto::reclamation::LogEpoch;
 
 use super::LogState;
+use crate::file_table::ALL_FILES;
 
 /// The distance by which formats 1 to 3 advanced every counter.
 pub(super) const LEGACY_SKIP_COUNT: u64 = 1 << 32;
@@ -30,7 +31,7 @@ impl LogState {
         if context.has_feature_level(4) {
             context.revisions.tag_revision += count_skipped(context.revisions.tag_revision);
         }
-        for id in self.files.keys().copied().collect::<Vec<_>>() {
+        for id in Vec::from_iter(self.files.iter_ids(ALL_FILES)) {
             self.update_stored_file(id, |file, context| {
                 file.raise_fence(count_skipped(file.fence_count), context);
                 // A lost entry may have revoked them.
@@ -39,6 +40,7 @@ impl LogState {
                     file.versions.skip_versions(count_skipped(file.versions.get_next().0));
                 }
             });
+            self.files.pack_file(id);
         }
     }
 }

@@ -81,7 +81,7 @@ impl LogState {
 
     fn list_content(&self, id: FileId, version: Version, block_index: u64) -> Option<Vec<Entry>> {
         let file = self.files.get(&id)?;
-        let view = IndexView { index: &file.index, sources: &self.list_clone_sources(file) };
+        let view = IndexView { index: &file.index, sources: &self.list_clone_sources(&file) };
         Some(view.list_content(block_index, version, self.context.options.block_bytes))
     }
 }

@@ -111,7 +111,8 @@ impl LogState {
             .chain(context.packs.by_number.iter_cloned().map(Item::Pack))
             .chain(iter_lazily(&context.deaths.queues).map(Item::DeathQueue))
             .chain(
-                iter_lazily(&self.files)
+                self.files
+                    .iter_cloned()
                     .flat_map(move |(id, file)| split_file(id, file, is_packed)),
             )
             .fuse();
@@ -163,7 +164,13 @@ impl LogState {
             }
             Item::Pack((number, pack)) => context.packs.insert_pack(number, pack),
             Item::DeathQueue(queue) => context.deaths.queues.extend([queue]),
-            Item::File(id, file) => self.insert_file(id, file),
+            Item::File(id, file) => {
+                // The previous file is complete.
+                if let Some((&previous_id, _)) = self.files.unpacked.range(..id).next_back() {
+                    self.files.pack_file(previous_id);
+                }
+                self.insert_file(id, file)
+            }
             Item::Versions(id, chunk) => {
                 self.get_restored_file(id)?.versions.infos.restore_chunk(chunk)
             }
@@ -235,7 +242,6 @@ impl LogState {
     fn get_restored_file(&mut self, id: FileId) -> Result<&mut File, DecodeError> {
         self.files
             .get_mut(&id)
-            .map(Arc::make_mut)
             .ok_or_else(|| DecodeError::new(format_args!("an item precedes its file {id}")))
     }
 }

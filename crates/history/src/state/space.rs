@@ -13,6 +13,7 @@ use piecelog_proto::{FileId, LeaseId, Version};
 use super::LogState;
 use crate::block::{Block, Extent, Overwrites};
 use crate::file::File;
+use crate::file_table::ALL_FILES;
 use crate::leases::LeaseTable;
 use crate::owner_map::OwnerMap;
 use crate::versions::VersionLog;
@@ -34,9 +35,9 @@ impl LogState {
                 owner_map: OwnerMap::new(block_bytes),
                 remaining_row_count: MAX_ANALYZED_ROW_COUNT,
             };
-            for (&id, file) in &files {
+            for (id, file) in files.range(ALL_FILES) {
                 let file_space =
-                    measure_file(id, file, block_bytes.into(), &mut pins, &mut counter);
+                    measure_file(id, &file, block_bytes.into(), &mut pins, &mut counter);
                 report.total += file_space.usage;
                 report.files.push(file_space);
             }

@@ -62,7 +62,7 @@ impl LogState {
         LogGroupStatus {
             group: self.group,
             feature_level: self.context.feature_level,
-            file_count: self.file_count,
+            file_count: self.context.file_count,
             lease_count: self.context.leases.active_count,
             pin_count: self.context.totals.pin_count,
             live_piece_count: self.context.totals.piece_count,
@@ -88,22 +88,20 @@ impl LogState {
         self.context.totals.commit_count
     }
 
-    pub fn get_file_statistics(&self, file: FileId) -> Option<FileStatistics> {
-        Some(self.describe_file(file, self.get_file(file).ok()?))
+    pub fn get_file_statistics(&self, id: FileId) -> Option<FileStatistics> {
+        self.get_file(id).ok().map(|file| self.describe_file(id, &file))
     }
 
+    /// Omits the packed files, which have no unsealed block.
     pub fn list_file_statistics(
         &self,
         start_after: Option<FileId>,
         max_count: usize,
     ) -> Vec<FileStatistics> {
-        let files = self.iter_files(start_after.map_or(Bound::Unbounded, Bound::Excluded));
-        files.take(max_count).map(|(id, file)| self.describe_file(id, file)).collect()
-    }
-
-    pub(super) fn iter_files(&self, start: Bound<FileId>) -> impl Iterator<Item = (FileId, &File)> {
-        let files = self.files.range((start, Bound::Unbounded));
-        files.filter(|(_, file)| !file.is_deleted).map(|(&id, file)| (id, file.as_ref()))
+        let start = start_after.map_or(Bound::Unbounded, Bound::Excluded);
+        let files = self.files.unpacked.range((start, Bound::Unbounded));
+        let files = files.filter(|(_, file)| !file.is_deleted).take(max_count);
+        files.map(|(&id, file)| self.describe_file(id, file)).collect()
     }
 
     fn describe_file(&self, id: FileId, file: &File) -> FileStatistics {

@@ -1,19 +1,19 @@
 //! Lists the files that retain a version, including the deleted ones that a pin keeps.
 
-use piecelog_proto::Result;
 use piecelog_proto::file_listing::{ListStoredFiles, ListStoredPieces, StoredFiles};
 use piecelog_proto::reclamation::LivePieces;
+use piecelog_proto::{FileId, Result};
 
 use super::{LogState, describe_absent_file};
 use crate::file::File;
 
 impl LogState {
     pub fn list_stored_files(&self, request: &ListStoredFiles) -> Result<StoredFiles> {
-        let mut files = self.files.range(request.start..);
-        let page = (files.by_ref().take(self.context.options.max_plan_runs))
+        let mut files = self.files.range(request.start..=FileId(u64::MAX));
+        let page = (files.by_ref().take(self.count_files_per_page()))
             .filter(|(_, file)| has_retained_version(file))
-            .map(|(&id, file)| (id, (!file.is_deleted).then(|| file.get_status())));
-        Ok(StoredFiles { files: page.collect(), next_start: files.next().map(|(&id, _)| id) })
+            .map(|(id, file)| (id, (!file.is_deleted).then(|| file.get_status())));
+        Ok(StoredFiles { files: page.collect(), next_start: files.next().map(|(id, _)| id) })
     }
 
     pub fn list_stored_pieces(&self, request: &ListStoredPieces) -> Result<LivePieces> {

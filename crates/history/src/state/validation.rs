@@ -10,6 +10,7 @@ use piecelog_proto::{FileId, LeaseId, Sequence, Version};
 use super::{LogState, Timer};
 use crate::block::{BLOCKS_PER_EXTENT, Block, Entry};
 use crate::file::File;
+use crate::file_table::ALL_FILES;
 use crate::index::CopySource;
 use crate::leases::Liveness;
 use crate::packs::{PackContent, PackTable, get_chunk_indexes};
@@ -86,8 +87,8 @@ impl LogState {
             }
         }
         let (mut holds, mut actual) = (self.count_holds()?, self.validate_all_blocks()?);
-        for (&id, file) in &self.files {
-            self.validate_file(file, holds.remove(&id).unwrap_or_default(), &mut actual)
+        for (id, file) in self.files.range(ALL_FILES) {
+            self.validate_file(&file, holds.remove(&id).unwrap_or_default(), &mut actual)
                 .map_err(|cause| format!("file {id}: {cause}"))?;
         }
         ensure!(holds.is_empty(), "the held files {:?} do not exist", holds.keys());
@@ -112,7 +113,7 @@ impl LogState {
             pin_count += 1;
         }
         ensure!(pin_count == expected, "the leases have {pin_count} pins; expected {expected}");
-        for (&id, file) in &self.files {
+        for (id, file) in self.files.range(ALL_FILES) {
             file.iter_own_holds().for_each(|version| add_hold(id, version));
             for copy in &file.index.pending_copies {
                 match copy.source {
@@ -127,7 +128,7 @@ impl LogState {
 
     /// Uses several threads for a large index, because a restart waits for it.
     fn validate_all_blocks(&self) -> Result<Counts, String> {
-        let blocks = Vec::from_iter(self.files.iter().flat_map(|(&id, file)| {
+        let blocks = Vec::from_iter(self.files.unpacked.iter().flat_map(|(&id, file)| {
             file.index.blocks.iter_from(0).map(move |(index, block)| (id, index, block.as_ref()))
         }));
         let mut chunks =
@@ -158,7 +159,7 @@ impl LogState {
         let (mut counts, packs) = (Counts::default(), &self.context.packs);
         for &(id, index, block) in blocks {
             let is_valid = index <= MAX_FILE_BYTES / u64::from(block_bytes)
-                && block.last_version < self.files[&id].versions.get_next()
+                && block.last_version < self.files.unpacked[&id].versions.get_next()
                 && block.last_write_ms <= now_ms
                 && block.has_valid_entries(block_bytes, |entry| counts.add_entry(entry, packs))
                 && block.has_valid_visible_bytes(block_bytes);

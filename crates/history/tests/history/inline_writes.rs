@@ -19,6 +19,7 @@ use rand::{Rng, SeedableRng};
 use crate::harness::{
     FILE, GROUP, Harness, PieceKey, RETENTION, STORAGE_GROUP, create_write, get_error_kind,
 };
+use crate::idle_files::{is_packed, seal_file};
 
 /// A log group, and the storage nodes that receive its packs.
 struct Cluster {
@@ -218,7 +219,7 @@ fn retained_versions_keep_their_bytes_and_deletion_frees_every_pack() {
 
 #[test]
 fn overwritten_chunks_of_a_pack_are_released_and_the_last_releases_its_piece() {
-    for has_new_leader in [false, true] {
+    for (has_new_leader, is_idle) in [(false, false), (true, false), (true, true)] {
         let options = HistoryOptions { pack_bytes: 2 * CHUNK_BYTES, ..HistoryOptions::default() };
         let mut cluster = Cluster::new(options);
         for offset in [0, 10_000, 0] {
@@ -229,6 +230,11 @@ fn overwritten_chunks_of_a_pack_are_released_and_the_last_releases_its_piece() {
         cluster.harness.expire_history();
         if has_new_leader {
             cluster.replace_leader();
+        }
+        if is_idle {
+            seal_file(&mut cluster.harness);
+            cluster.harness.advance_clock(0);
+            assert!(is_packed(&cluster.harness));
         }
         cluster.release_dead_chunks();
         assert_eq!(cluster.pieces[&piece], [[None; CHUNK_BYTES], [Some(1); CHUNK_BYTES]].concat());

@@ -10,6 +10,7 @@ mod expired_locks;
 mod extreme_values;
 mod feature_levels;
 mod harness;
+mod idle_files;
 mod index_limit;
 mod inline_writes;
 mod large_collective_tags;

@@ -14,7 +14,7 @@ use piecelog_history::{Command, DeadChunkFinder, HistoryOptions, SealPlanner};
 use piecelog_proto::limits::MAX_FILE_BYTES;
 use piecelog_proto::log::{Commit, CommitImage};
 use piecelog_proto::record::UploadedPiece;
-use piecelog_proto::{FileKey, Version, codec};
+use piecelog_proto::{FileId, FileKey, Version, codec};
 use rand::rngs::SmallRng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{Rng, SeedableRng};
@@ -252,9 +252,7 @@ fn malformed_commands_leave_a_state_that_can_be_reclaimed() {
                 finder.find_dead_chunks(&harness.state.create_index_snapshot(), [changes]);
             }
         }
-        for file in harness.state.list_file_statistics(None, usize::MAX) {
-            harness.delete_file(file.file);
-        }
+        harness.apply(Command::DeleteFiles { files: FileId(0)..=FileId(u64::MAX) }).unwrap();
         harness.apply(Command::EndLeases { leases: harness.state.list_active_leases() }).unwrap();
         harness.expire_history();
         let status = harness.state.get_status();

@@ -19,6 +19,8 @@ const WRITE_BYTES: u64 = 40_000;
 const MIN_AGE_MS: u64 = 600_000;
 /// 10 MB for each TB of one version of the file.
 const MAX_INDEX_BYTES: u64 = FILE_BYTES / 100_000;
+/// What any file counts toward the index limit.
+const FILE_CHARGE_BYTES: u64 = 260;
 const CLONE: FileKey = FileKey { group: GROUP, id: FileId(2) };
 
 /// Runs the visits that `changed_files` cause.
@@ -154,7 +156,7 @@ fn small_overwrite_releases_the_chunks_that_it_hides_and_causes_no_rewrite() {
     assert!(harness.state.get_status().charged_index_bytes < 1000);
     assert_eq!(wait_and_seal(&mut harness), 0);
     assert_eq!(harness.state.get_file_statistics(FILE.id).unwrap().block_count, 4);
-    assert!(harness.state.get_status().charged_index_bytes < 400);
+    assert!(harness.state.get_status().charged_index_bytes < FILE_CHARGE_BYTES + 400);
     // A new leader finds them too.
     for mut finder in [finder, DeadChunkFinder::new(BLOCK_BYTES as u32, 4096)] {
         let changes = harness.state.take_changes();
