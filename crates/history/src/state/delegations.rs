@@ -38,6 +38,7 @@ impl LogState {
             Command::CommitStep(step) => step.find_fence_count(),
             _ => command.get_commit().map(|commit| commit.fence_count),
         };
+        let fence_count = fence_count.filter(|_| self.context.has_feature_level(4));
         let token = fence_count.and_then(DelegationToken::from_fence_count);
         if token.is_none() && self.delegations.is_empty() {
             return Ok(());
