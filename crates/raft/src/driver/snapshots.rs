@@ -32,9 +32,12 @@ const MAX_REPLAY_DURATION: Duration = Duration::from_millis(2500);
 /// space thus returns after the state has shrunk, even without further load.
 const REFRESH_RATE: u64 = 4 << 20;
 const MIN_REFRESH_INTERVAL: Duration = Duration::from_secs(10);
+/// A refresh also waits for this multiple of the time that the last snapshot took, because millions
+/// of small files compress well but take seconds to encode.
+const REFRESH_PAUSE_FACTOR: u32 = 20;
 
 pub(super) enum SnapshotOutcome<S> {
-    Created(SnapshotFile),
+    Created { file: SnapshotFile, duration: Duration },
     Downloaded { file: SnapshotFile, state: S, offer: Box<Message> },
     Failed,
 }
@@ -44,6 +47,7 @@ pub(super) struct SnapshotActivity<S> {
     create_state: StateFactory<S>,
     file: Option<SnapshotFile>,
     file_time: Instant,
+    creation_duration: Duration,
     /// The size of the commands that were applied after the last snapshot began.
     pub applied_bytes: u64,
     /// The times of the first and the last in a series of offers of the current file.
@@ -57,6 +61,7 @@ impl<S> SnapshotActivity<S> {
             create_state,
             file: None,
             file_time: Instant::now(),
+            creation_duration: Duration::ZERO,
             applied_bytes: 0,
             offer_times: None,
         }
@@ -82,7 +87,8 @@ impl<S> SnapshotActivity<S> {
         let refresh_interval =
             MIN_REFRESH_INTERVAL + Duration::from_secs(self.get_file_length() / REFRESH_RATE);
         let is_refresh_due = self.get_file_length() > options.get_max_rewrite_bytes()
-            && self.file_time.elapsed() > refresh_interval;
+            && self.file_time.elapsed()
+                > refresh_interval.max(self.creation_duration * REFRESH_PAUSE_FACTOR);
         self.applied_bytes > if is_refresh_due { 0 } else { max_applied_bytes }
     }
 
@@ -142,9 +148,10 @@ impl<S: StateMachine> Driver<S> {
         let (host, group) = (self.host.clone(), self.replica.group);
         self.spawn_snapshot_job(async move {
             let chunks = chunks.await.map_err(io::Error::other)?;
+            let start_time = Instant::now();
             let file = host.snapshots.write_snapshot(group, metadata, chunks).await?;
             drop(permit);
-            Ok(SnapshotOutcome::Created(file))
+            Ok(SnapshotOutcome::Created { file, duration: start_time.elapsed() })
         });
     }
 
@@ -208,7 +215,10 @@ impl<S: StateMachine> Driver<S> {
     pub(super) fn finish_snapshot_job(&mut self, outcome: SnapshotOutcome<S>) {
         self.snapshots.job = None;
         match outcome {
-            SnapshotOutcome::Created(file) => self.adopt_snapshot_file(file),
+            SnapshotOutcome::Created { file, duration } => {
+                self.snapshots.creation_duration = duration;
+                self.adopt_snapshot_file(file);
+            }
             SnapshotOutcome::Downloaded { file, state, offer } => {
                 self.install_snapshot(&file.metadata, state, *offer);
                 self.adopt_snapshot_file(file);
