@@ -29,6 +29,7 @@ Each entry has a problem, the options with their numbers, and the choice.
 - [An fsspec writer that is closed during an exception](decisions/fsspec-close-during-exception.md)
 - [fsspec: moves, patterns and readable writers](decisions/fsspec-paths-and-writers.md)
 - [Keeping HTTP range readers on one version](decisions/gateway.md)
+- [Idle files](decisions/idle-files.md)
 - [Ranges need an immutable URL](decisions/immutable-range-urls.md)
 - [Who may use a lease](decisions/lease-ownership.md)
 - [Starting and finding the processes of a local cluster](decisions/local-cluster.md)
@@ -43,6 +44,7 @@ Each entry has a problem, the options with their numbers, and the choice.
 - [An inode table, and a feed of changes](decisions/inode-table.md)
 - [Stale reads are ordered by revisions](decisions/stale-read-revisions.md)
 - [Overload and fairness](decisions/overload.md)
+- [Paced commits](decisions/paced-commits.md)
 - [Running the tests in parallel](decisions/parallel-tests.md)
 - [Piece store and cleaner](decisions/piece-store.md)
 - [Parts by piece and slot](decisions/parts-by-slot.md)
