@@ -33,6 +33,24 @@ Most small files have one write. Consecutive version numbers prove that nobody e
 
 `stat` commits the buffer instead of overlaying a size. Version, size and time then always agree, and the page cache of the latest version needs no new rule.
 
+## The cost of a call
+
+A buffered call now runs on the session thread that has read it, the files in `/proc` stay open, and no record is saved for it. The three were timed only together.
+Seconds, as the median and the range of three alternating runs on an idle machine with 32 cores, six nodes, a grid of 25 MB and data in the page cache:
+
+| Case | GlusterFS 10.3, three replicas | `--write-back` | With those changes |
+|---|---|---|---|
+| Log of 2,000 lines | 0.144 (0.130-0.344) | 0.429 (0.408-0.459) | 0.210 (0.183-0.221) |
+| stdio, 16 MiB | 0.366 (0.334-0.527) | 0.499 (0.467-0.511) | 0.337 (0.294-0.341) |
+| Fortran, 58 MB | 0.470 (0.434-0.493) | 0.325 (0.289-0.337) | 0.237 (0.234-0.237) |
+| `cp` of the grid | 0.117 (0.112-0.130) | 0.088 (0.079-0.095) | 0.095 (0.082-0.095) |
+| `cdo` to NetCDF-4 | 0.229 (0.219-0.241) | 0.441 (0.374-0.456) | 0.435 (0.398-0.446) |
+| `cdo` to classic NetCDF | 3.18 (2.91-3.59) | 2.07 (2.06-2.24) | 1.33 (1.21-1.44) |
+| `ncks` to classic NetCDF | 0.861 (0.746-0.892) | 0.579 (0.563-0.656) | 0.457 (0.392-0.463) |
+
+I expected `/proc/TID/stack` to dominate, but it takes 6% of the mount's CPU time. Wake-ups do: a write has about 1.3 context switches in the mount, and a read through a
+read-write descriptor 6 more, for its fanotify event. Ignoring those events under a delegation would let a copy end early while the mount is paused.
+
 ## A crash of the mount
 
 The buffer could be logged to the holder's memory file, and replayed under a new token. That copies all data twice more, and was not built. The mount saves only whether

@@ -128,6 +128,10 @@ impl BufferedFile {
         self.writer.get_failure()
     }
 
+    pub fn has_delegation(&self) -> bool {
+        self.find_delegation().is_some()
+    }
+
     fn find_delegation(&self) -> Option<Arc<Delegation>> {
         self.file.session.delegations.find_delegation(self.file.key)
     }

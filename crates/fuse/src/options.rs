@@ -1,6 +1,7 @@
 //! The options of a mount.
 
 use std::io;
+use std::net::SocketAddr;
 
 use fuser::Errno;
 
@@ -16,12 +17,13 @@ pub struct MountOptions {
     /// copy may then end early (journal/decisions/mount.md); turn it on to open files read-write without
     /// `CAP_SYS_ADMIN`, if no program splices from a file that another is changing.
     pub allow_cached_size: bool,
-    /// Buffers the writes to a file that no other client uses, which makes small calls over ten times as
-    /// fast. It is off because a write is then not durable when it returns
+    /// Buffers the writes to a file that no other client uses, so that a call waits for no commit.
+    /// It is off because a write is then not durable when it returns
     /// (journal/decisions/write-back.md); turn it on if programs check the result of `close` or `fsync`.
     pub write_back: bool,
     pub allow_other: bool,
     pub read_only: bool,
+    pub metrics_address: Option<SocketAddr>,
 }
 
 impl MountOptions {

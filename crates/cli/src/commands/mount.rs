@@ -1,5 +1,6 @@
 //! `mount`.
 
+use std::net::SocketAddr;
 use std::os::fd::RawFd;
 use std::path::PathBuf;
 
@@ -22,6 +23,12 @@ const MAX_CONCURRENT_UPLOADS: usize = 48;
 pub struct MountCommand {
     /// An empty directory
     directory: PathBuf,
+    /// Mount only this directory of the store
+    #[arg(long, value_name = "PATH")]
+    subdirectory: Option<String>,
+    /// Serve /metrics on this IP address and port, without a token
+    #[arg(long, value_name = "ADDRESS")]
+    metrics_address: Option<SocketAddr>,
     /// Return once the store is mounted, and print the ID of the process that serves it
     #[arg(long)]
     background: bool,
@@ -65,6 +72,8 @@ impl MountCommand {
     pub fn run(self, options: &GlobalOptions) -> Result<()> {
         let Self {
             directory,
+            subdirectory,
+            metrics_address,
             background,
             write_back,
             batch_writes,
@@ -83,6 +92,7 @@ impl MountCommand {
             write_back,
             allow_other,
             read_only,
+            metrics_address,
         };
         drop_capabilities().context("cannot drop capabilities")?;
         // SAFETY: Nothing else uses inherited descriptors.
@@ -112,8 +122,15 @@ impl MountCommand {
             let mount = async {
                 match predecessor {
                     None => {
-                        serve_mount(client.clone(), &directory, mount_options, parent, termination)
-                            .await
+                        serve_mount(
+                            client.clone(),
+                            subdirectory.as_deref(),
+                            &directory,
+                            mount_options,
+                            parent,
+                            termination,
+                        )
+                        .await
                     }
                     Some(predecessor) => {
                         resume_mount(client.clone(), predecessor, mount_options, termination).await

@@ -4,11 +4,12 @@
 //! without `/dev/fuse`, so that the connection can still end. It also lacks the descriptors of the
 //! runtime, so it must not wake a task. The threads that it spawns share its table.
 
-use std::io;
 use std::os::fd::{OwnedFd, RawFd};
 use std::sync::mpsc;
 use std::thread::Builder;
+use std::{fs, io};
 
+use nix::sched::{CloneFlags, unshare};
 use nix::sys::signal::SigSet;
 use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open};
 use tokio::task::spawn_blocking;
@@ -62,9 +63,17 @@ fn isolate_thread(mut kept_descriptors: Vec<RawFd>) -> io::Result<()> {
     // The runtime's signal handler writes to one of its descriptors.
     SigSet::all().thread_block()?;
     kept_descriptors.push(libc::STDERR_FILENO);
+    match close_ranges(&mut kept_descriptors) {
+        // The seccomp filters of older container runtimes refuse `close_range`.
+        Err(nix::Error::ENOSYS | nix::Error::EPERM) => close_listed_descriptors(&kept_descriptors),
+        result => Ok(result?),
+    }
+}
+
+fn close_ranges(kept_descriptors: &mut [RawFd]) -> nix::Result<()> {
     kept_descriptors.sort_unstable();
     let mut last = RawFd::MAX;
-    for kept in kept_descriptors.into_iter().rev() {
+    for &kept in kept_descriptors.iter().rev() {
         if kept < last {
             // SAFETY: Only this new thread loses descriptors, and it uses only those that it keeps.
             nix::Error::result(unsafe {
@@ -72,6 +81,19 @@ fn isolate_thread(mut kept_descriptors: Vec<RawFd>) -> io::Result<()> {
             })?;
         }
         last = kept - 1;
+    }
+    Ok(())
+}
+
+fn close_listed_descriptors(kept_descriptors: &[RawFd]) -> io::Result<()> {
+    unshare(CloneFlags::CLONE_FILES)?;
+    let entries = fs::read_dir("/proc/thread-self/fd")?.collect::<io::Result<Vec<_>>>()?;
+    let parse_number = |entry: fs::DirEntry| entry.file_name().to_str()?.parse::<RawFd>().ok();
+    for number in Vec::from_iter(entries.into_iter().filter_map(parse_number)) {
+        if number > libc::STDERR_FILENO && !kept_descriptors.contains(&number) {
+            // SAFETY: As in `close_ranges`. The descriptor of the listing is already closed.
+            unsafe { libc::close(number) };
+        }
     }
     Ok(())
 }

@@ -1,4 +1,4 @@
-//! Reads the memory of a 64-bit process, which needs the permission to trace it.
+//! Reads the memory of a process, which needs the permission to trace it.
 
 use std::collections::VecDeque;
 use std::io::{self, IoSliceMut};
@@ -7,6 +7,8 @@ use nix::sys::uio::{RemoteIoVec, process_vm_readv};
 use nix::unistd::Pid;
 use serde::{Deserialize, Serialize};
 use tokio::task::spawn_blocking;
+
+use crate::caller::compat_calls::is_32_bit_thread;
 
 /// The unread part of a list of buffers in the address space of a thread.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -25,7 +27,15 @@ impl CallerBuffers {
 
     /// Returns the buffers of an array of `struct iovec`.
     pub(crate) async fn read_vector(thread_id: u32, address: u64, count: u64) -> io::Result<Self> {
-        let words = read_words(thread_id, address, 2 * count.min(libc::UIO_MAXIOV as u64)).await?;
+        let word_count = 2 * count.min(libc::UIO_MAXIOV as u64);
+        let words = match is_32_bit_thread(thread_id, address) {
+            true => read_half_words(thread_id, address, word_count)
+                .await?
+                .into_iter()
+                .map(u64::from)
+                .collect(),
+            false => read_words(thread_id, address, word_count).await?,
+        };
         Ok(Self::new(thread_id, words.as_chunks().0))
     }
 
@@ -73,4 +83,15 @@ pub(crate) async fn read_words(thread_id: u32, address: u64, count: u64) -> io::
     let mut buffers = CallerBuffers::new(thread_id, &[[address, 8 * count]]);
     let bytes = buffers.read_bytes(8 * count as usize).await?;
     Ok(bytes.as_chunks().0.iter().copied().map(u64::from_ne_bytes).collect())
+}
+
+pub(crate) async fn read_half_words(
+    thread_id: u32,
+    address: u64,
+    count: u64,
+) -> io::Result<Vec<u32>> {
+    let bytes = CallerBuffers::new(thread_id, &[[address, 4 * count]])
+        .read_bytes(4 * count as usize)
+        .await?;
+    Ok(bytes.as_chunks().0.iter().copied().map(u32::from_ne_bytes).collect())
 }

@@ -7,6 +7,7 @@
 
 pub(crate) mod append_position;
 pub(crate) mod cached_status;
+pub(crate) mod compat_calls;
 pub(crate) mod helper_threads;
 pub(crate) mod job;
 pub(crate) mod memory;
@@ -14,15 +15,17 @@ pub(crate) mod process_files;
 pub(crate) mod short_counts;
 pub(crate) mod stop;
 pub(crate) mod system_call;
+pub(crate) mod thread_files;
 pub(crate) mod thread_status;
 
-use std::{fs, io};
+use std::io;
 
 use fuser::INodeNo;
 use rustix::fs::CWD;
 use serde::{Deserialize, Serialize};
 
 use crate::caller::cached_status::{get_device, read_cached_status};
+use crate::caller::thread_files::read_thread_file;
 use crate::caller::thread_status::{StatField, read_stat_field};
 
 /// The kernel calls these through pointers, so they are never inlined.
@@ -43,9 +46,10 @@ impl Caller {
     /// Fails if io_uring runs a request in the thread, as it does at the end of any call. Only a mount
     /// with `CAP_SYS_ADMIN` can tell.
     pub(crate) fn require_own_request(self) -> io::Result<()> {
-        let stack =
-            fs::read_to_string(format!("/proc/{}/stack", self.thread_id)).unwrap_or_default();
-        if stack.split([' ', '+', '.']).any(|function| IO_URING_FUNCTIONS.contains(&function)) {
+        let has_io_uring = |stack: &str| {
+            stack.split([' ', '+', '.']).any(|function| IO_URING_FUNCTIONS.contains(&function))
+        };
+        if read_thread_file(self.thread_id, "stack", has_io_uring).unwrap_or(false) {
             return Err(io::Error::other("the request comes from io_uring"));
         }
         Ok(())

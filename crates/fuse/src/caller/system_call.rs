@@ -13,7 +13,9 @@ use serde::{Deserialize, Serialize};
 use tokio::task::yield_now;
 
 use crate::caller::Caller;
-use crate::caller::memory::{CallerBuffers, read_words};
+use crate::caller::compat_calls::{UNKNOWN_COMPAT_FLAG, convert_compat_call, is_32_bit_thread};
+use crate::caller::memory::{CallerBuffers, read_half_words, read_words};
+use crate::caller::thread_files::read_thread_file;
 use crate::caller::thread_status::count_cpu_ticks;
 
 pub(crate) const MAX_REQUEST_BYTES: u32 = 1 << 20;
@@ -184,10 +186,21 @@ pub(crate) async fn find_lock_distance_from_end(thread_id: u32) -> io::Result<Op
     if number != libc::SYS_fcntl {
         return Err(describe_unexpected_call(number));
     }
-    // The first word of `struct flock` holds `l_type` and `l_whence`.
-    let words = read_words(thread_id, arguments[2], 3).await?;
-    let ([_, _, whence @ .., _, _, _, _], start, length) =
-        (words[0].to_ne_bytes(), words[1] as i64, words[2] as i64);
+    let [_, command, address, ..] = arguments;
+    let is_32_bit = is_32_bit_thread(thread_id, address);
+    let has_short_offsets =
+        is_32_bit && matches!(command as i32, libc::F_GETLK | libc::F_SETLK | libc::F_SETLKW);
+    let word_count = if has_short_offsets { 3 } else { 6 };
+    // The first half word of `struct flock` holds `l_type` and `l_whence`.
+    let words = read_half_words(thread_id, address, word_count).await?;
+    let [_, _, whence @ ..] = words[0].to_ne_bytes();
+    let join_words =
+        |index: usize| (u64::from(words[index + 1]) << 32 | u64::from(words[index])) as i64;
+    let (start, length) = match (is_32_bit, has_short_offsets) {
+        (false, _) => (join_words(2), join_words(4)),
+        (true, false) => (join_words(1), join_words(3)),
+        (true, true) => ((words[1] as i32).into(), (words[2] as i32).into()),
+    };
     let is_from_end = i32::from(i16::from_ne_bytes(whence)) == libc::SEEK_END;
     Ok(is_from_end.then(|| start.saturating_add(length.min(0))))
 }
@@ -272,7 +285,7 @@ pub(crate) async fn is_copy_shortened(thread_id: u32, byte_count: u64) -> bool {
 /// `pread` of at least `min_bytes` from a read-only descriptor.
 pub(crate) fn find_blocked_read(thread_id: u32, min_bytes: u64) -> Option<(RawFd, ByteRange)> {
     let (number, [descriptor, _, length, offset, ..]) =
-        parse_arguments(&read_call_line(thread_id).ok()?)?;
+        parse_arguments(thread_id, &read_call_line(thread_id).ok()?)?;
     if !matches!(number, libc::SYS_read | libc::SYS_pread64) || length < min_bytes {
         return None;
     }
@@ -292,7 +305,7 @@ pub(crate) struct ReadCall {
 /// Returns the read in which `thread_id` is right now blocked.
 pub(crate) async fn find_read_call(thread_id: u32) -> Option<ReadCall> {
     let (number, [descriptor, address, count, offset, ..]) =
-        parse_arguments(&read_call_line(thread_id).ok()?)?;
+        parse_arguments(thread_id, &read_call_line(thread_id).ok()?)?;
     let length = match number {
         libc::SYS_read | libc::SYS_pread64 => count,
         libc::SYS_readv | libc::SYS_preadv | libc::SYS_preadv2 => {
@@ -318,7 +331,11 @@ fn read_descriptor_state(thread_id: u32, descriptor: u64) -> io::Result<(u64, u6
 }
 
 fn describe_unexpected_call(number: libc::c_long) -> io::Error {
-    io::Error::other(format!("the caller is in system call {number}"))
+    let kind = if number & UNKNOWN_COMPAT_FLAG == 0 { "" } else { "the unsupported 32-bit " };
+    io::Error::other(format!(
+        "the caller is in {kind}system call {}",
+        number & !UNKNOWN_COMPAT_FLAG
+    ))
 }
 
 /// Linux shortens every longer call to `MAX_RW_COUNT`.
@@ -327,14 +344,14 @@ fn clamp_call_length(length: u64) -> u64 {
 }
 
 fn read_call_line(thread_id: u32) -> io::Result<String> {
-    fs::read_to_string(format!("/proc/{thread_id}/syscall"))
+    read_thread_file(thread_id, "syscall", str::to_owned)
 }
 
 async fn read_arguments(thread_id: u32) -> io::Result<(libc::c_long, [u64; 6])> {
     for poll_index in 0..MAX_POLL_COUNT {
         let line = read_call_line(thread_id)?;
         if !line.starts_with("running") {
-            return parse_arguments(&line)
+            return parse_arguments(thread_id, &line)
                 .ok_or_else(|| io::Error::other("the caller is in no system call"));
         }
         if poll_index < IMMEDIATE_POLL_COUNT {
@@ -346,14 +363,17 @@ async fn read_arguments(thread_id: u32) -> io::Result<(libc::c_long, [u64; 6])> 
     Err(io::ErrorKind::TimedOut.into())
 }
 
-fn parse_arguments(line: &str) -> Option<(libc::c_long, [u64; 6])> {
+/// `line` has the number of the call, its arguments, the stack pointer and the program counter.
+fn parse_arguments(thread_id: u32, line: &str) -> Option<(libc::c_long, [u64; 6])> {
     let mut fields = line.split_whitespace();
     let number = fields.next()?.parse().ok()?;
-    let mut arguments = [0; 6];
-    for argument in &mut arguments {
-        *argument = u64::from_str_radix(fields.next()?.strip_prefix("0x")?, 16).ok()?;
+    let mut values = [0; 7];
+    for value in &mut values {
+        *value = u64::from_str_radix(fields.next()?.strip_prefix("0x")?, 16).ok()?;
     }
-    Some((number, arguments))
+    let [arguments @ .., stack_pointer] = values;
+    let is_32_bit = is_32_bit_thread(thread_id, stack_pointer);
+    Some(if is_32_bit { convert_compat_call(number, arguments) } else { (number, arguments) })
 }
 
 /// Describes the `struct iocb` of `request`, from an array of `count` pointers at `address`.

@@ -2,6 +2,7 @@
 
 pub(crate) mod attributes;
 pub(crate) mod handshake;
+pub(crate) mod metrics;
 pub(crate) mod open;
 pub(crate) mod resumption;
 pub(crate) mod waiting;
@@ -29,6 +30,7 @@ use piecelog_proto::namespace::{self, ExpectedEntry, NamespaceChange, SpecialKin
 
 use crate::caller::helper_threads::is_own_thread;
 use crate::caller::system_call::MAX_REQUEST_BYTES;
+use crate::dispatch::metrics::RequestMetrics;
 use crate::dispatch::resumption::{Resumption, convert_resent_refusal, get_request_id, is_resent};
 use crate::error::{Result, convert_error};
 use crate::files::Files;
@@ -56,7 +58,7 @@ const REQUIRED_CAPABILITIES: InitFlags = InitFlags::FUSE_POSIX_LOCKS
 /// The most readahead and release requests that the kernel has outstanding.
 const MAX_BACKGROUND_REQUEST_COUNT: u16 = 256;
 /// The handle of the descriptors that helper threads open. No open file has it.
-const HELPER_HANDLE: FileHandle = FileHandle(0);
+pub(crate) const HELPER_HANDLE: FileHandle = FileHandle(0);
 const HELPER_OPEN_FLAGS: FopenFlags = FopenFlags::FOPEN_DIRECT_IO
     .union(FopenFlags::FOPEN_KEEP_CACHE)
     .union(FopenFlags::FOPEN_NOFLUSH);
@@ -68,6 +70,7 @@ pub(crate) struct Dispatcher {
     locks: Arc<Locks>,
     namespace: Namespace,
     resumption: Resumption,
+    metrics: RequestMetrics,
 }
 
 impl Dispatcher {
@@ -75,11 +78,32 @@ impl Dispatcher {
         let locks = Arc::new(Locks::new(client.clone(), kernel.clone(), files.clone()));
         let namespace =
             Namespace::new(client.clone(), kernel.clone(), files.clone(), locks.clone());
-        Self { client, kernel, files, locks, namespace, resumption: Resumption::default() }
+        Self {
+            client,
+            kernel,
+            files,
+            locks,
+            namespace,
+            resumption: Resumption::default(),
+            metrics: RequestMetrics::default(),
+        }
     }
 
     pub(crate) fn count_opens(&self) -> usize {
         self.files.count_saved_opens() + self.namespace.listings.count_items()
+    }
+
+    pub(crate) fn is_buffered(&self, handle: FileHandle) -> bool {
+        self.kernel.options.write_back
+            && self
+                .files
+                .opens
+                .get_item(handle)
+                .is_ok_and(|open_file| open_file.get_writer().is_some_and(Writer::is_buffered))
+    }
+
+    pub(crate) fn is_event_listener(&self, thread_id: u32) -> bool {
+        self.kernel.read_guard.is_listener(thread_id)
     }
 
     /// Serves the `flush` that the kernel sends at each `close` of `thread_id`.
@@ -110,9 +134,11 @@ impl AsyncFilesystem for Dispatcher {
         config.remove_capabilities(InitFlags::FUSE_ASYNC_DIO);
         config.set_max_write(MAX_REQUEST_BYTES).expect("the size is within the limit of fuser");
         config.set_max_background(MAX_BACKGROUND_REQUEST_COUNT).expect("the count is positive");
-        config
-            .add_capabilities(REQUIRED_CAPABILITIES)
-            .map_err(|missing| io::Error::other(format!("the kernel lacks {missing:?}")))
+        config.add_capabilities(REQUIRED_CAPABILITIES).map_err(|missing| {
+            io::Error::other(format!(
+                "the kernel lacks {missing:?}; the mount needs Linux 5.10 or later"
+            ))
+        })
     }
 
     async fn lookup(
@@ -463,6 +489,7 @@ impl AsyncFilesystem for Dispatcher {
             let end = if data.is_empty() { 0 } else { offset + data.len() as u64 };
             self.files.refresh_process(&open_file, end).await;
         }
+        self.metrics.read_bytes.inc_by(data.len() as u64);
         Ok(ReadResponse::new(data))
     }
 
@@ -496,6 +523,7 @@ impl AsyncFilesystem for Dispatcher {
         let end = offset + u64::from(length);
         self.files.record_write(open_file.file.key(), number, end).await;
         self.files.refresh_process(&open_file, append_end.unwrap_or(end)).await;
+        self.metrics.written_bytes.inc_by(length.into());
         Ok(length)
     }
 

@@ -83,6 +83,10 @@ impl WaitingDispatcher {
         }
     }
 
+    pub(crate) fn is_ready(&self) -> bool {
+        self.is_ready.initialized()
+    }
+
     pub(crate) fn accept_requests(&self) {
         let _ = self.is_ready.set(());
     }
@@ -143,7 +147,8 @@ macro_rules! forward_requests {
                 $(self.dispatcher.$check(context)?;)?
                 self.dispatcher.$method(context, $($name),*).await
             };
-            self.run_request(context, request).await
+            let request = self.run_request(context, request);
+            self.dispatcher.metrics.measure_request(stringify!($method), request).await
         }
     )*};
 }
@@ -242,7 +247,8 @@ impl AsyncFilesystem for WaitingDispatcher {
         let (owned, thread_id) = (self.clone(), context.pid());
         let mut close = tokio::spawn(async move {
             owned.is_ready.wait().await;
-            owned.dispatcher.close_file(thread_id, number, handle, owner).await
+            let close = owned.dispatcher.close_file(thread_id, number, handle, owner);
+            owned.dispatcher.metrics.measure_request("flush", close).await
         });
         let wait_for_exit = async {
             // A process with many files would otherwise wait that long for each.

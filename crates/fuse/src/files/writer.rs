@@ -143,7 +143,12 @@ impl Writer {
                 }
                 None => (self.store_call(&bind_file(), &part).await?, true),
             };
-            self.saved.save_stored_call(part.request_id, &call);
+            // A successor refuses a resent request of such an open, unless it finds its commit.
+            if call.get_range().len() > part.data.len() as u64
+                || self.saved.find_buffer_state().is_none()
+            {
+                self.saved.save_stored_call(part.request_id, &call);
+            }
             if needs_correction {
                 self.correct_result(&call).await?;
             }
@@ -157,6 +162,10 @@ impl Writer {
     fn get_buffered_file(&self, file: &File) -> Option<&BufferedFile> {
         let create_file = || BufferedFile::new(file, self.saved.observe_buffer());
         self.options.write_back.then(|| self.buffered.get_or_init(create_file))
+    }
+
+    pub(crate) fn is_buffered(&self) -> bool {
+        self.buffered.get().is_some_and(BufferedFile::has_delegation)
     }
 
     fn require_intact_buffer(&self) -> Result<()> {

@@ -47,8 +47,7 @@ pub(crate) struct Node {
     /// Held while the node is opened or its pinned version advances.
     #[serde(skip)]
     pub(crate) open_lock: Arc<tokio::sync::Mutex<()>>,
-    /// For each thread whose call `read_guard` may restart, the kernel's least size since that call.
-    /// An entry remains if the restarted call fails before its event.
+    /// For each thread whose call `read_guard` may restart, the kernel's least size since its last event.
     #[serde(skip)]
     pub(crate) min_sizes: FxHashMap<u32, u64>,
 }
@@ -126,7 +125,8 @@ impl NodeTable {
             last_number: 0,
             saved,
         };
-        let root = table.add_lookup(Node::new_root());
+        let subdirectory = table.saved.find_value(StateKey::Directory { number: INodeNo::ROOT.0 });
+        let root = table.add_lookup(subdirectory.unwrap_or_else(Node::new_root));
         assert_eq!(root, INodeNo::ROOT);
         table.last_number += table.saved.get_counter_start();
         for key in table.saved.list_keys(..) {

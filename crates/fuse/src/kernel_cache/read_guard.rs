@@ -25,6 +25,7 @@ use crate::caller::cached_status::read_cached_status;
 use crate::caller::helper_threads::start_helper_thread_with;
 use crate::caller::stop::restart_call;
 use crate::caller::system_call::{ReadKind, classify_read};
+use crate::caller::thread_status::has_exited;
 use crate::error::Result;
 use crate::kernel_cache::KernelState;
 use crate::kernel_cache::event_marks::MarkRemoval;
@@ -225,7 +226,13 @@ impl PendingRead {
 
     fn allow_after_update(&self, thread_id: u32, kind: ReadKind) -> io::Result<()> {
         let cached_size = read_cached_status(self.get_file(), Path::new(""))?.stx_size;
-        let min_size = self.update_node(|node| node.min_sizes.insert(thread_id, u64::MAX));
+        // The entry outlasts the call, which has several events before Linux 6.8.
+        let min_size = self.update_node(|node| {
+            if node.min_sizes.len() == node.min_sizes.capacity() {
+                node.min_sizes.retain(|&other_id, _| !has_exited(other_id));
+            }
+            node.min_sizes.insert(thread_id, u64::MAX)
+        });
         // The mount updates the size and the pages before it answers a seek.
         let size = seek(self.get_file(), SeekFrom::End(0));
         // The kernel clamped a copy before the event, and only a restart tells to which size.
@@ -235,7 +242,6 @@ impl PendingRead {
         {
             return restart_call(thread_id, || self.send_response(Response::FAN_DENY));
         }
-        self.update_node(|node| node.min_sizes.remove(&thread_id));
         if size? > cached_size && matches!(kind, ReadKind::Unknown) {
             return Err(io::Error::other("the file has grown, and the call may be a copy"));
         }

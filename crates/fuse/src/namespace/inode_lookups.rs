@@ -28,7 +28,9 @@ impl Namespace {
         let result = self.files.names.get_child(entry.id, &key).await.map_err(convert_error);
         let Node { entry, key, .. } = self.kernel.get_node(number)?;
         match result {
-            Ok((inode, Some(parent))) if inode.is_directory() && parent != key.directory => {
+            Ok((inode, Some(parent)))
+                if inode.is_directory() && parent != key.directory && number != INodeNo::ROOT =>
+            {
                 Err(Errno::ESTALE)
             }
             Err(Errno::ENOENT) => Ok(Inode { link_count: 0, ..entry }),

@@ -18,10 +18,9 @@ use rustix::process::{getgid, getuid};
 use crate::caller::cached_status::find_device;
 use crate::dispatch::handshake::KernelOffer;
 use crate::options::MountOptions;
+use crate::session::adapter::SESSION_THREAD_COUNT;
 
 const SUBTYPE: &str = "piecelog";
-/// The number of threads that copy requests from the kernel.
-const SESSION_THREAD_COUNT: usize = 4;
 
 /// The root of a new mount. Unlike a path, it cannot lead to another file system.
 pub(crate) struct NewMount {

@@ -1,8 +1,11 @@
 //! Mounts the file system or resumes a killed mount, serves it, and unmounts it.
 
+pub(crate) mod adapter;
 pub(crate) mod background;
 pub(crate) mod connection;
 pub(crate) mod holder;
+pub(crate) mod kernel_support;
+pub(crate) mod metrics_server;
 pub(crate) mod mount_point;
 pub(crate) mod privileges;
 
@@ -11,11 +14,11 @@ use std::path::Path;
 use std::sync::Arc;
 use std::{env, fs, io};
 
-use fuser::Session;
-use fuser::asynchronous::AsyncAdapter;
-use piecelog_client::{Client, MAX_TIMEOUT};
+use fuser::{INodeNo, Session};
+use futures::future::OptionFuture;
+use piecelog_client::{Client, Location, MAX_TIMEOUT};
 use rustix::io::{FdFlags, fcntl_setfd};
-use tokio::runtime::Handle;
+use tokio::net::TcpListener;
 use tokio::task::{JoinHandle, spawn_blocking};
 use tokio::time::Instant;
 
@@ -23,32 +26,44 @@ use crate::dispatch::Dispatcher;
 use crate::dispatch::waiting::WaitingDispatcher;
 use crate::files::Files;
 use crate::kernel_cache::KernelState;
+use crate::kernel_cache::nodes::Node;
 use crate::kernel_cache::service_manager::report_readiness;
 use crate::options::MountOptions;
 use crate::saved_state::{SavedState, StateKey};
+use crate::session::adapter::Adapter;
 use crate::session::background::WaitingParent;
 use crate::session::connection::{resume_session, start_session};
 use crate::session::holder::{Predecessor, SavedSession, start_holder};
+use crate::session::kernel_support::check_system_calls;
+use crate::session::metrics_server::{bind_listener, serve_metrics};
 use crate::session::mount_point::{check_mount_point, detach_mount};
 
 const READAHEAD_KIB: &str = "1024";
 
-type Adapter = AsyncAdapter<WaitingDispatcher>;
-
-/// Serves the store on `directory` until it is unmounted. Once `termination` resolves, it unmounts
+/// Serves `subdirectory` of the store, or else its root, on `directory` until it is unmounted. Once `termination` resolves, it unmounts
 /// as soon as no file is open.
 pub async fn serve_mount(
     client: Client,
+    subdirectory: Option<&str>,
     directory: &Path,
     options: MountOptions,
     mut parent: Option<WaitingParent>,
     termination: impl Future<Output = ()>,
 ) -> io::Result<()> {
+    check_system_calls()?;
     let directory = check_mount_point(directory)?;
+    let listener =
+        OptionFuture::from(options.metrics_address.map(bind_listener)).await.transpose()?;
+    let state = SavedState::create()?;
+    // The root of the store needs no root group.
+    if let Some(path) = subdirectory.filter(|&path| path != "/") {
+        let root = find_root(&client, path).await.map_err(io::Error::other)?;
+        state.save_value(StateKey::Directory { number: INodeNo::ROOT.0 }, &root);
+    }
     parent.as_mut().map_or(Ok(()), WaitingParent::release_streams)?;
-    let layers = Layers::new(client, SavedState::create()?, &directory, options);
+    let layers = Layers::new(client, state, &directory, options);
     layers.waiting.accept_requests();
-    let (adapter, path) = (layers.create_adapter(), directory.clone());
+    let (adapter, path) = (Adapter::new(layers.waiting.clone()), directory.clone());
     let (session, mount) = spawn_blocking(move || start_session(adapter, &path, options)).await??;
     let offer = layers.waiting.get_kernel_offer();
     let connection = offer.can_resend().then(|| (session.as_fd().as_raw_fd(), offer));
@@ -81,7 +96,7 @@ pub async fn serve_mount(
     }
     parent.into_iter().for_each(WaitingParent::report_readiness);
     report_readiness();
-    layers.serve_requests(saved, requests, termination).await
+    layers.serve_requests(saved, requests, listener, termination).await
 }
 
 /// Like [`serve_mount`], for the mount of `predecessor`. `client` need not be connected yet.
@@ -96,7 +111,7 @@ pub async fn resume_mount(
     let connection = unsafe { OwnedFd::from_raw_fd(descriptor) };
     let layers = Layers::new(client.clone(), state, saved.directory.as_ref(), options);
     let opens = layers.waiting.dispatcher.inherit_opens();
-    let adapter = layers.create_adapter();
+    let adapter = Adapter::new(layers.waiting.clone());
     // Each later holder inherits `connection`.
     let duplicate = connection.try_clone()?;
     let session = spawn_blocking(move || resume_session(adapter, duplicate, offer, options));
@@ -119,7 +134,7 @@ pub async fn resume_mount(
         Ok(())
     };
     tokio::select! {
-        result = layers.serve_requests(saved, requests, termination) => result,
+        result = layers.serve_requests(saved, requests, None, termination) => result,
         Err(error) = restore_state => Err(error),
     }
 }
@@ -141,10 +156,6 @@ impl Layers {
         Self { kernel, files, waiting }
     }
 
-    fn create_adapter(&self) -> Adapter {
-        AsyncAdapter::with_runtime(self.waiting.clone(), Handle::current())
-    }
-
     fn run_session(&self, session: Session<Adapter>, device: u64) -> JoinHandle<io::Result<()>> {
         self.kernel.notifier.get_or_init(|| session.notifier());
         let _ = self.kernel.device.set(device);
@@ -155,6 +166,7 @@ impl Layers {
         &self,
         mut saved: SavedSession,
         requests: JoinHandle<io::Result<()>>,
+        listener: Option<TcpListener>,
         termination: impl Future<Output = ()>,
     ) -> io::Result<()> {
         let stop = async {
@@ -178,12 +190,24 @@ impl Layers {
         let result = tokio::select! {
             result = requests => result?,
             result = stop => result,
+            () = serve_metrics(&self.waiting.dispatcher, self.kernel.options.metrics_address, listener) => Ok(()),
             () = self.files.held_files.renew_holds() => Ok(()),
             () = self.files.names.maintain_lease(|| self.files.held_files.send_new_holds()) => Ok(()),
         };
         tokio::join!(self.files.names.close(), self.files.held_files.release_holds());
         result
     }
+}
+
+async fn find_root(client: &Client, path: &str) -> piecelog_client::Result<Node> {
+    let entry = client.resolve_location(&Location::parse(path)?, false).await?.inode;
+    if !entry.is_directory() {
+        return Err(piecelog_proto::format_error!(
+            NotADirectory,
+            "--subdirectory {path:?} is no directory"
+        ));
+    }
+    Ok(Node { entry, ..Node::new_root() })
 }
 
 /// The FUSE handshake can only lower the readahead of a mount. Raising it needs root.
