@@ -15,8 +15,9 @@ const CONNECTION_CHECK_TICKS: usize = 2;
 
 impl<S: StateMachine> Driver<S> {
     pub(super) fn tick_election_timer(&mut self) {
+        self.expire_silent_leader();
         // A pre-vote disturbs nobody, so it is repeated early.
-        if self.node.raft.state == StateRole::PreCandidate || self.has_leader_failed() {
+        if self.node.raft.state == StateRole::PreCandidate || self.is_leader_disconnected() {
             self.expire_leader_timeout();
         }
         if self.is_leader() || self.may_campaign() {
@@ -43,13 +44,23 @@ impl<S: StateMachine> Driver<S> {
         raft.election_elapsed = raft.election_elapsed.max(raft.election_timeout());
     }
 
-    /// Detects a silent leader before the election timeout, and the end of its process even sooner.
-    fn has_leader_failed(&self) -> bool {
-        let Some(leader) = self.get_leader().filter(|_| !self.is_leader()) else { return false };
+    /// The library ignores a candidate until the election timeout, unless this precedes its request.
+    pub(super) fn expire_silent_leader(&mut self) {
         let (tick_count, options) = (self.node.raft.election_elapsed, &self.host.options);
-        options.tick_interval * tick_count as u32 >= options.leader_timeout
-            || (tick_count >= CONNECTION_CHECK_TICKS
-                && matches!(self.send_probe(leader), Err(RpcError::Refused(_))))
+        if !self.is_leader()
+            && self.get_leader().is_some()
+            && options.tick_interval * tick_count as u32 >= options.leader_timeout
+        {
+            self.expire_leader_timeout();
+        }
+    }
+
+    /// Detects the end of the leader's process even before `leader_timeout`.
+    fn is_leader_disconnected(&self) -> bool {
+        let is_refused = |leader| matches!(self.send_probe(leader), Err(RpcError::Refused(_)));
+        !self.is_leader()
+            && self.node.raft.election_elapsed >= CONNECTION_CHECK_TICKS
+            && self.get_leader().is_some_and(is_refused)
     }
 
     fn choose_election_timeout(&self) -> usize {

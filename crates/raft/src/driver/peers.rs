@@ -127,6 +127,9 @@ impl<S: StateMachine> Driver<S> {
             // The leader has abandoned any transfer.
             self.transfer_request = None;
         }
+        if message.msg_type == MessageType::MsgRequestPreVote {
+            self.expire_silent_leader();
+        }
         match message.msg_type {
             MessageType::MsgSnapshot => self.handle_snapshot_offer(message),
             MessageType::MsgTimeoutNow => self.transfer_request = Some(message),

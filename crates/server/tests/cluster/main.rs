@@ -20,6 +20,7 @@ mod inline_writes;
 mod intents;
 mod lock_holders;
 mod log_disks;
+mod log_failover;
 mod log_growth;
 mod log_service;
 mod long_waits;
