@@ -88,3 +88,8 @@ Three alternating runs at the lowest rate gave 8,651, 4,028 and 4,522 for df2885
 target is missed. A read then costs about 0.8 ms of CPU time, including its share of the writes, and half of that is in the
 benchmark's processes. The guess was that compaction's own query waited behind those of the readers. It now has its own queue,
 as each file has, but the noise hid any gain. Merging the runs of a plan on the log replica has not been tried.
+
+## With event loops
+
+On an idle machine, in one run with the consensus loop and an applier that releases its lock every millisecond, the longest write was
+14 ms beside the 4,000 ranks, 42 ms beside 524,288 runs, 16 ms beside 4,194,304 entries, and 5 ms beside the pattern waiters.

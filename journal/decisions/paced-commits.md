@@ -46,3 +46,8 @@ Followers waited 450 to 550 ms, and clients ask another member every 120 ms, whi
 Lowering the election timeout would also have limited the round trip and the disk latency with which an election can succeed.
 Heartbeats arrive every 50 ms whatever the round trip, so only the followers' wait for a known leader is shorter now: 250 ms.
 Followers could also hold requests during an election. That was rejected, because a call that times out meanwhile would have an unknown outcome.
+
+In the simulator, the longest write was then 490 ms in half of six seeds, because the second voter noticed the timeout only at its
+next tick. It now checks when the candidate asks, which gave 366 to 373 ms for a paused leader and for 400 ms of added latency, and 218 to
+380 ms for a killed one. With 100 ms added in each direction, no election starts early and a write takes two slow round trips, 468 ms.
+Up to the filter's limit of 150 ms, it must therefore exceed 500 ms. Real processes under load were not measured.
