@@ -46,6 +46,7 @@ Each entry has a problem, the options with their numbers, and the choice.
 - [Overload and fairness](decisions/overload.md)
 - [Paced commits](decisions/paced-commits.md)
 - [Running the tests in parallel](decisions/parallel-tests.md)
+- [A rebuild uses the whole cluster](decisions/parallel-rebuild.md)
 - [Piece store and cleaner](decisions/piece-store.md)
 - [Parts by piece and slot](decisions/parts-by-slot.md)
 - [The Raft commit path](decisions/raft-commit-path.md)

@@ -12,6 +12,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::try_join_all;
 use parking_lot::Mutex;
+use piecelog_proto::cluster::ClusterMap;
 use piecelog_proto::repair::{MAX_PIECES_PER_READ, RebuildShards, StoredParts};
 use piecelog_proto::{NodeId, PieceId, RpcError, StorageGroupId};
 use piecelog_storage::PutCause;
@@ -25,7 +26,7 @@ use super::repair_throttle::Urgency;
 use super::transfer::{call_for_parts, pack_part};
 
 /// A member gets this many requests of a batch on average, so that a busy one can take fewer.
-const REQUESTS_PER_MEMBER: usize = 3;
+const REQUESTS_PER_MEMBER: f64 = 3.0;
 const MIN_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Stores the node's shard of those `pieces` that other members can decode. It does nothing unless a
@@ -48,16 +49,17 @@ pub async fn fetch_rebuilt_shards(
     if decoders.is_empty() || group.list_slot_holders(slot.into()).iter().any(is_source) {
         return Ok(());
     }
-    let max_count = pieces.len().div_ceil(REQUESTS_PER_MEMBER * decoders.len());
+    let shares = compute_shares(&map, &decoders);
     let queue = Mutex::new(VecDeque::from_iter(pieces.iter().copied()));
-    let take_pieces = || {
+    let take_pieces = |share: f64| {
+        let max_count = (share * pieces.len() as f64 / REQUESTS_PER_MEMBER).ceil() as usize;
         let mut queue = queue.lock();
         let piece_count = max_count.min(queue.len());
         (piece_count > 0).then(|| Vec::from_iter(queue.drain(..piece_count)))
     };
     let (epoch, urgency) = (group.current.epoch, Urgency::from_group(&map, group, node.id));
-    let run_decoder = async |decoder| {
-        while let Some(pieces) = take_pieces() {
+    let run_decoder = async |(decoder, share)| {
+        while let Some(pieces) = take_pieces(share) {
             let (request, start_time) =
                 (RebuildShards { origin, storage_group, slot, pieces }, Instant::now());
             let result = call_for_parts(node, decoder, origin, &request, &request.pieces).await;
@@ -83,7 +85,17 @@ pub async fn fetch_rebuilt_shards(
         }
         Ok(())
     };
-    try_join_all(Vec::from_iter(decoders.into_iter().map(run_decoder))).await.map(drop)
+    try_join_all(Vec::from_iter(decoders.into_iter().zip(shares).map(run_decoder))).await.map(drop)
+}
+
+/// Divides a batch in inverse proportion to the number of changing groups that each decoder serves.
+/// Nodes that have joined together can share most of their groups.
+fn compute_shares(map: &ClusterMap, decoders: &[NodeId]) -> Vec<f64> {
+    let groups = map.storage_groups.values().filter(|group| group.scheme.is_coded());
+    let epochs = Vec::from_iter(groups.filter_map(|group| group.previous.first()));
+    let count_groups = |node| epochs.iter().filter(|epoch| epoch.members.contains(node)).count();
+    let weights = Vec::from_iter(decoders.iter().map(|node| 1.0 / count_groups(node) as f64));
+    weights.iter().map(|weight| weight / weights.iter().sum::<f64>()).collect()
 }
 
 pub async fn serve_rebuilt_shards(
@@ -111,7 +123,8 @@ pub async fn serve_rebuilt_shards(
     pieces.truncate(piece_count);
 
     // The bytes count before they are fetched, so that no work is done for a sender that has given up.
-    let urgency = Urgency::from_group(&map, group, group.current.members[usize::from(slot)]);
+    let member = group.current.members[usize::from(slot)];
+    let urgency = Urgency::from_group(&map, group, member).lower_for_decoder();
     let turn = timeout(TRANSFER_TIMEOUT / 2, node.repair_throttle.wait_for_turn(urgency)).await;
     turn.map_err(|_| RpcError::Overloaded)?.consume_bytes(start_time, fetched_bytes).await;
 

@@ -10,16 +10,27 @@ use piecelog_runtime::Throttle;
 use tokio::sync::watch;
 use tokio::time::Instant;
 
-/// The number of parts that a piece lacks. It is 0 for a move or a verification.
+/// The default is that of a verification, which is the lowest.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Urgency(usize);
+pub struct Urgency {
+    /// The number of parts that a piece lacks. It is 0 for a move.
+    missing_count: usize,
+    /// No other node can receive this node's parts, whereas several can decode those of another.
+    is_for_own_part: bool,
+}
 
 impl Urgency {
     /// Returns the urgency of a piece of `group` whose part `member` lacks.
     pub fn from_group(map: &ClusterMap, group: &StorageGroup, member: NodeId) -> Self {
         // The members of the last complete epoch have all pieces, unless they are down.
         let StorageMembership { members, .. } = group.previous.first().unwrap_or(&group.current);
-        Self(members.iter().filter(|&&node| node == member || !map.is_node_up(node)).count())
+        let missing = members.iter().filter(|&&node| node == member || !map.is_node_up(node));
+        Self { missing_count: missing.count(), is_for_own_part: true }
+    }
+
+    /// Returns the urgency with which another node than the member works on that part.
+    pub fn lower_for_decoder(self) -> Self {
+        Self { is_for_own_part: false, ..self }
     }
 }
 
@@ -84,9 +95,10 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn urgent_work_takes_the_whole_rate_and_other_work_the_rest() {
         let (throttle, start_time) = (RepairThrottle::new(1000), Instant::now());
-        let streams = [0, 0, 1, 1, 2, 2].map(async |urgency| {
+        let streams = [0, 0, 1, 1, 2, 2].map(async |missing_count| {
+            let urgency = Urgency { missing_count, is_for_own_part: true };
             for _ in 0..50 {
-                throttle.consume_bytes(Urgency(urgency), Instant::now(), 100).await;
+                throttle.consume_bytes(urgency, Instant::now(), 100).await;
             }
             start_time.elapsed().as_secs_f64().round() as u64
         });
@@ -99,9 +111,9 @@ mod tests {
         let members = Vec::from_iter((1..=6).map(NodeId));
         let mut group = StorageGroup::new(RedundancyScheme::CODED, Epoch(1), members);
         begin_epoch(&mut group, Epoch(2), [7, 2, 3, 4, 5, 6].map(NodeId).into());
-        assert_eq!(Urgency::from_group(&map, &group, NodeId(3)), Urgency(1));
+        assert_eq!(Urgency::from_group(&map, &group, NodeId(3)).missing_count, 1);
         for down_count in 0..3 {
-            assert_eq!(Urgency::from_group(&map, &group, NodeId(7)), Urgency(down_count));
+            assert_eq!(Urgency::from_group(&map, &group, NodeId(7)).missing_count, down_count);
             map.nodes.get_mut(&NodeId(down_count as u64 + 1)).unwrap().is_up = false;
         }
     }

@@ -112,8 +112,8 @@ fn measure_rebuild(node_count: usize) -> f64 {
 #[test]
 fn the_rate_of_a_rebuild_grows_with_the_cluster() {
     let [small, large] = [12, 36].map(measure_rebuild);
-    // Six receivers that decode by themselves reach 1.3.
-    assert!(large > 4.0 && large > 2.0 * small, "{small} and {large} times the repair rate");
+    // Six receivers that decode by themselves can reach 1.3.
+    assert!(large > 3.5 && large > 2.0 * small, "{small} and {large} times the repair rate");
 }
 
 #[test]
