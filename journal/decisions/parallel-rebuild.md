@@ -19,19 +19,19 @@ would take about 2 MB with tagged fields, so messages pack it into 421 KB. In me
 ## Measurements
 
 Real processes of a debug build on one busy machine, with data in memory and a repair rate of 1 MiB/s, scaled to 200. The time runs from
-`node remove --lost` until `status` is healthy. Each row is one run with 36 storage nodes and 1,500 to 2,000 writers.
+`node remove --lost` until `status` is healthy. Each figure is one run with 36 storage nodes and 1,500 to 2,000 writers.
 
 | Design | MB/s |
 |---|---|
 | 97b0e16, with 45 MB per node | 270 |
 | Members decode equal shares; 24 groups; 81 MB per node | 690 |
 | A node's own shards go before those that it decodes for others | 713 |
-| Shares in inverse proportion to a decoder's changing groups | 1,095 |
+| Shares in inverse proportion to a decoder's changing groups | 1,095, 1,163 and 1,031 |
 
 We blamed the long tail first on receivers that were busy decoding, which the third row refutes. The cause was that nodes which join together
 share most of their groups: one was in 22 of the lost node's 24, and every batch waited for it. That placement remains, and concentrates the reads of a rebuild.
 
-In virtual time, where all nodes form the cluster together, 12 nodes reach 1.6 times the repair rate, and 36 nodes 4.8 times.
+In virtual time, where all nodes form the cluster together, 12 nodes reach 1.6 times the repair rate, and 36 nodes 4.8 times. Larger clusters were not measured.
 
 **Failures.** A decoder that was busy with more urgent groups made the receiver decode by itself, at four times the cost, which delayed the urgent groups
 further: two lost nodes took over 120 s instead of 84. The receiver now asks again. Raising the groups from 10 nodes moved 2.04 times the ideal bytes when a small node joined 12.
@@ -58,5 +58,5 @@ With 277 nodes, the new layout is the worse one if that happens more often than 
 
 ## A wiped node
 
-Its successor takes all of its slots, so the data is copied once, but at one node's rate: 40 to 70 hours for 30 TB with one shard missing. Rebuilding on the whole cluster first would end
+Its successor takes all of its slots, so the data is copied once (78 MB for 77, where 97b0e16 wrote 204 for 99), but at one node's rate: 40 to 70 hours for 30 TB with one shard missing. Rebuilding on the whole cluster first would end
 that risk 5 to 20 times sooner, and copy twice. An operator gets that with `node remove --lost` before the restart. A node that returns after the replacement timeout is copied twice in any case.

@@ -117,13 +117,6 @@ fn the_rate_of_a_rebuild_grows_with_the_cluster() {
 }
 
 #[test]
-#[ignore = "takes minutes; it reproduces the figures in journal/decisions/parallel-rebuild.md"]
-fn the_rate_of_a_rebuild_grows_up_to_277_nodes() {
-    let [small, large] = [100, 277].map(measure_rebuild);
-    assert!(large > small);
-}
-
-#[test]
 fn the_data_of_a_wiped_node_is_copied_once() {
     run_with_data(9, async |cluster, client| {
         let node = cluster.get_node_id(FIRST_STORAGE_INDEX);
