@@ -7,6 +7,7 @@ writing; the [architecture](../docs/architecture.md) and the other manuals descr
 
 Each entry has a problem, the options with their numbers, and the choice.
 
+- [Background work follows changes](decisions/background-work.md)
 - [Balancing storage nodes by bytes](decisions/balance.md)
 - [Tags and restores by path run in batches](decisions/batched-path-changes.md)
 - [The blocking client and the language bindings](decisions/blocking-client.md)

@@ -80,6 +80,8 @@ impl LogActivityWatcher {
                 Err(error) => {
                     tracing::debug!(%host, %error, "a log node has not reported its activity");
                     self.report_failure(&router, host);
+                    // The tasks may meanwhile ask a replica that lags.
+                    request.cursor = ActivityCursor::default();
                 }
             }
             let pause = *pause.borrow_and_update();

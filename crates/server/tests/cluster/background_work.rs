@@ -1,13 +1,15 @@
 //! Counts the requests of background work, which must follow changes and not the stored volume.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use futures::future::try_join_all;
 use piecelog_client::Client;
-use piecelog_proto::Request;
+use piecelog_proto::repair::{ChangeStorageGroups, StorageCommand};
 use piecelog_proto::statistics::GetRequestStatistics;
 use piecelog_proto::storage::GetStorageStatus;
-use tokio::time::sleep;
+use piecelog_proto::{GroupId, Request};
+use tokio::time::{Instant, sleep};
 
 use crate::fixture::{TestCluster, run_cluster, wait_until_resolved};
 
@@ -121,5 +123,29 @@ fn a_restart_lists_only_the_ranges_that_differ() {
             let listing_count = counts["ListPieces"] - first_counts["ListPieces"];
             assert!(listing_count <= max_listing_count, "{listing_count} listings");
         }
+    });
+}
+
+#[test]
+fn concurrent_rejoins_share_map_versions() {
+    run_cluster(NODE_COUNT, async |cluster, _| {
+        let (router, node) =
+            (&cluster.get_node(0).context().cluster_router, cluster.get_node_id(1));
+        let request = ChangeStorageGroups { commands: vec![StorageCommand::Rejoin { node }] };
+        let (old_version, deadline) =
+            (cluster.get_map().version, Instant::now() + Duration::from_secs(10));
+        let calls = (0..100).map(|_| router.call_group(GroupId::ROOT, &request, deadline));
+        let epochs = BTreeSet::from_iter(try_join_all(calls).await.unwrap());
+        assert!(
+            epochs.len() <= 5 && epochs.iter().all(|epoch| epoch.0 > old_version),
+            "{epochs:?}"
+        );
+        cluster
+            .wait_for_map(|map| {
+                map.storage_groups.values().all(|group| {
+                    Some(&group.current.epoch) == epochs.last() && group.previous.is_empty()
+                })
+            })
+            .await;
     });
 }

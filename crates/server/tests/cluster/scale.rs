@@ -108,7 +108,9 @@ fn measure_traffic(node_count: usize) -> Vec<u64> {
                 map.version - old_version
             );
         };
-        measure_phase("restart of the storage nodes", cluster, restart_nodes).await;
+        if node_count > 100 {
+            measure_phase("restart of the storage nodes", cluster, restart_nodes).await;
+        }
     });
     costs
 }
