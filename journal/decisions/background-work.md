@@ -43,7 +43,38 @@ only one shard. A test of the store covers that.
 Each mutable access queues its container, and totals and rankings account only for the queue. The bit per row that marked indexed pieces took 53 bytes per shard of 1 MiB, twice as much as
 the index; large pieces now have a list of offsets. A start spent its time on five thread switches per volume, so 16 readers now make their system calls directly.
 
-FIGURES
+## Figures
+
+Single runs on a machine whose 32 cores other work kept busy, so the CPU figures are upper bounds.
+
+| | Before | After |
+|---|---|---|
+| Idle storage node, among 12 with 32 log groups: cores, thread switches/s | 0.052, 618 | 0.0030, 57 |
+| The same: requests/s of a storage node, to log nodes and peers | 151 | 3 |
+| Start with 30,000 generated volumes: CPU s, before and after the direct system calls | 7.8 | 2.2, scaled from 100,000 |
+| 470,000 generated volumes (31 TB) in memory: serving, ready | 69 minutes, extrapolated from small pieces | 28.1 to 28.6 s, 28.6 to 29.2 s |
+| The same: memory, idle cores, CPU s of a peer for the comparison | | 1.3 GB, 0.005, 0.1 to 0.4 |
+
+The volumes were sparse files with one superblock and one directory, and 63 copies of 1 MiB each. One thread fills the index, which takes most of the start.
+
+On an otherwise idle machine, an idle node took 0.0021 cores. The large node served after 16 s from the page cache, and **after 45 s from a disk, with 173 CPU s; the target is 30 s**.
+That cost has not been profiled. The kernel's readahead is the suspect, because the two superblocks are separate reads.
+
+Call stacks of all nodes at 20,000 writes/s (12 storage nodes, 3,000 clients, data in memory, three runs) give **25 to 26.5 µs per write; the target is 15**.
+The earlier figure of about 50 is from another profile, because `perf` failed on the old build. Neither includes the socket calls, now of 800 requests/s.
+
+| | µs per write |
+|---|---|
+| Deleting pieces and releasing chunks, mostly cache misses in `SequenceMap` | 11.8 to 13.0 |
+| Announcements, half of it in the recipient's handler | 7.8 to 8.3 |
+| State queries and death queues | 2.6 to 2.8 |
+| The search for dead chunks | 2.4 to 2.7 |
+
+## The square of the node count
+
+With polling, 1,000 nodes sent 13,000 requests a second to three log nodes, which had one core each in the run that did not finish. Now they send 2,300, nearly all heartbeats.
+Each rejoin and each completed change was also a map version, which every node copies: the simulator counted 443 versions for a restart of 94 storage nodes. The root now batches them.
+Each node and client still fetches the whole map once.
 
 **A wrong guess.** With one long poll for the map, a node became ready at its first update instead of after a heartbeat interval. A rolling restart then stopped the next
 node while clients still waited to reconnect, and a write took 250 ms. The first exchange lasts an interval again.
