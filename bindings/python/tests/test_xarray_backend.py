@@ -1,5 +1,6 @@
 """`xarray.open_dataset` of a URL gives what xarray's own engines read from a local copy."""
 
+import gc
 import pickle
 import subprocess
 
@@ -66,7 +67,8 @@ def test_pickled_dask_dataset_keeps_its_version(publish, client, tmp_path, netcd
     url = publish(path, suffix="")
     with xr.open_dataset(url, chunks={"time": 1}) as dataset:
         client.open(url.removeprefix("piecelog://")).truncate(0)
-        actual = pickle.loads(pickle.dumps(dataset)).temperature.values
+        actual = pickle.loads(pickle.dumps(dataset)).temperature
+    gc.collect()
     np.testing.assert_array_equal(actual, create_dataset().temperature)
 
 
@@ -96,8 +98,9 @@ def test_grib_message_with_several_fields(publish, tmp_path):
     with (path := tmp_path / "wind.grib2").open("wb") as output:
         eccodes.codes_grib_multi_write(message, output)
     assert path.read_bytes().count(b"GRIB") == 1
-    with xr.open_dataset(publish(path)) as actual:
-        assert actual.t.min(["latitude", "longitude"]).values.tolist() == [850, 500]
+    temperature = xr.open_dataset(publish(path)).t
+    gc.collect()
+    assert temperature.min(["latitude", "longitude"]).values.tolist() == [850, 500]
 
 
 @pytest.mark.parametrize(

@@ -67,7 +67,7 @@ def _select_engine(reader: Any, url: str) -> tuple[BackendEntrypoint, Any]:
     """Return the engine for the content of `reader`, and the object that this engine opens."""
     prefix = reader.snapshot.read(0, 1024)
     if prefix.startswith(b"CDF"):
-        return _get_engine("store"), ClassicStore(reader.snapshot)
+        return _get_engine("store"), ClassicStore(reader)
     # HDF5 may follow a user block, and GRIB the header of a bulletin.
     if prefix.startswith(HDF5_SIGNATURE) or prefix.startswith(HDF5_SIGNATURE, 512):
         return _get_engine("h5netcdf"), reader
@@ -75,7 +75,7 @@ def _select_engine(reader: Any, url: str) -> tuple[BackendEntrypoint, Any]:
         engine = _get_engine("cfgrib")
         from piecelog.xarray_backend.grib import MessageList
 
-        return engine, MessageList(reader.snapshot)
+        return engine, MessageList(reader)
     raise InvalidArgumentError(f"{url} is neither NetCDF nor GRIB: it begins with {prefix[:8]!r}")
 
 

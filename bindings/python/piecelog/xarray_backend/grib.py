@@ -19,11 +19,12 @@ REUSED_BITMAP = 254
 class MessageList(Sequence[Any]):
     """Has one item for each field, and reads it again at each access."""
 
-    def __init__(self, snapshot: piecelog.Snapshot) -> None:
-        self.snapshot = snapshot
+    def __init__(self, reader: Any) -> None:
+        # The finalizer of the reader closes its snapshot.
+        self.reader = reader
         self.fields = [
             (offset, len(message), index)
-            for offset, message in _read_messages(snapshot)
+            for offset, message in _read_messages(reader.snapshot)
             for index, _ in enumerate(_split_fields(message))
         ]
 
@@ -32,7 +33,7 @@ class MessageList(Sequence[Any]):
 
     def __getitem__(self, index: Any) -> Any:
         offset, length, field_index = self.fields[index]
-        field = list(_split_fields(self.snapshot.read(offset, length)))[field_index]
+        field = list(_split_fields(self.reader.snapshot.read(offset, length)))[field_index]
         return Message(codes_id=eccodes.codes_new_from_message(field))
 
 

@@ -78,7 +78,8 @@ class _HeaderReader:
 
 @dataclass
 class _StoredArray(BackendArray):
-    snapshot: piecelog.Snapshot
+    # The finalizer of the reader closes its snapshot.
+    reader: Any
     stored_dtype: np.dtype[Any]
     dtype: np.dtype[Any]
     shape: tuple[int, ...]
@@ -101,18 +102,19 @@ class _StoredArray(BackendArray):
             else:
                 distances = np.arange(axis.start, axis.stop, axis.step) * stride
                 offsets = np.add.outer(distances, offsets).ravel()
-        data = b"".join(self.snapshot.readv((offset, row_bytes) for offset in offsets.tolist()))
+        snapshot = self.reader.snapshot
+        data = b"".join(snapshot.readv((offset, row_bytes) for offset in offsets.tolist()))
         if len(data) < len(offsets) * row_bytes:
             raise piecelog.InvalidArgumentError(
-                f"version {self.snapshot.version} of {self.snapshot.file.path} ends before the data "
+                f"version {snapshot.version} of {snapshot.file.path} ends before the data "
                 "that its NetCDF header describes"
             )
         return np.frombuffer(data, self.stored_dtype).astype(self.dtype).reshape(shape)
 
 
 class ClassicStore(AbstractDataStore):
-    def __init__(self, snapshot: piecelog.Snapshot) -> None:
-        header = _HeaderReader(snapshot)
+    def __init__(self, reader: Any) -> None:
+        header = _HeaderReader(reader.snapshot)
         record_count = header.read_count()
         dimensions = [(header.read_name(), header.read_count()) for _ in header.read_list_indexes()]
         self._unlimited_dimensions = {name for name, size in dimensions if size == 0}
@@ -127,7 +129,7 @@ class ClassicStore(AbstractDataStore):
             offset = int.from_bytes(header.read_bytes(header.offset_bytes))
             shape = tuple(size or record_count for _, size in axes)
             strides = [math.prod(shape[axis + 1 :]) * dtype.itemsize for axis in range(len(shape))]
-            array = _StoredArray(snapshot, dtype, dtype.newbyteorder("="), shape, offset, strides)
+            array = _StoredArray(reader, dtype, dtype.newbyteorder("="), shape, offset, strides)
             if axes and axes[0][1] == 0:
                 record_arrays.append(array)
             data = indexing.LazilyIndexedArray(array)
