@@ -1,0 +1,4 @@
+# The data plane on separate machines
+
+**Question.** On one machine, clients and nodes compete for the same cores, and no packet crosses a network. What peak do six
+storage machines with 3 cores reach, against 97b0e16? The smallest cluster that answers it has 3 log, 6 storage and 4 client machines.
