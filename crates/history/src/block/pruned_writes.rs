@@ -177,6 +177,17 @@ impl PrunedWrites {
         self.holds.len() + self.by_hold.as_ref().map_or(0, |writes| writes.count_records())
     }
 
+    /// Returns the holds whose release changes the records, or `None` if any earlier hold may matter
+    /// too, because a record may have replaced another.
+    pub fn list_holds(&self) -> Option<Vec<Version>> {
+        let holds = self.by_hold.iter().flat_map(|writes| {
+            let strided = writes.strided_writes.iter();
+            let strided = strided.flat_map(|write| [write.first_hold, write.last_hold]);
+            writes.ranges.keys().copied().chain(strided)
+        });
+        self.holds.is_empty().then(|| holds.collect())
+    }
+
     /// Returns whether a write after `version` may have replaced the record of an earlier one.
     pub fn has_replacing_write(&self, version: Version) -> bool {
         self.holds.iter().any(|(_, &hold)| hold >= version)

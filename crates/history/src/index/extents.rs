@@ -172,7 +172,9 @@ impl BlockIndex {
         let (block, spanned_blocks) = extent.take_block(offset, context);
         context.sealed_totals.add_extent(extent);
         self.sealed_block_count -= 1;
-        self.held_blocks.extend(extent.holds.iter().map(|&hold| (hold, block_index)));
+        // The next pruning lists the block for the holds of its hidden entries.
+        let holds = block.pruned_writes.list_holds().unwrap_or_else(|| extent.holds.to_vec());
+        self.held_blocks.extend(holds.into_iter().map(|hold| (hold, block_index)));
         // The search for dead chunks must see every entry of a piece that the block shares.
         record_blocks(extent_index, spanned_blocks, context);
         if extent.blocks == 0 {

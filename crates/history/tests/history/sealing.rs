@@ -3,7 +3,8 @@
 use std::collections::BTreeSet;
 
 use piecelog_history::{
-    BLOCKS_PER_EXTENT, ColdBlocks, Command, DeadChunkFinder, SealPlan, SealPlanner, SealRound,
+    BLOCKS_PER_EXTENT, ColdBlocks, Command, DeadChunkFinder, HistoryOptions, SealPlan, SealPlanner,
+    SealRound,
 };
 use piecelog_proto::compaction::{BLOCK_BYTES, BLOCKS_PER_SEALED_PIECE, SealVersion};
 use piecelog_proto::log::{Change, VersionSelector};
@@ -300,4 +301,23 @@ fn expired_versions_leave_no_records() {
     };
     let [few_bytes, many_bytes] = [1, 1000].map(measure_snapshot);
     assert!(many_bytes < few_bytes + 100, "{many_bytes} bytes; {few_bytes} with one version");
+}
+
+#[test]
+fn removal_of_a_sealed_file_with_a_tag_for_each_block_takes_linear_work() {
+    let mut harness = Harness::new(HistoryOptions { maintenance_budget: 33, ..Default::default() });
+    let block_count = FILE_BYTES / BLOCK_BYTES;
+    for index in 0..block_count {
+        harness.write_range(index * BLOCK_BYTES, BLOCK_BYTES);
+        harness.add_tag(FILE, create_tag(&format!("step-{index}")), Version(index + 1)).unwrap();
+    }
+    wait_and_seal(&mut harness);
+    assert_eq!(harness.state.get_status().sealed_bytes, FILE_BYTES);
+    harness.delete_file(FILE.id);
+    let mut command_count = 0;
+    while harness.state.get_status().live_piece_count > 0 {
+        harness.advance_clock_once(0);
+        command_count += 1;
+    }
+    assert!(command_count < 8 * block_count, "{command_count} clock commands");
 }
