@@ -155,16 +155,20 @@ fn small_overwrite_releases_the_chunks_that_it_hides_and_causes_no_rewrite() {
 
     harness.write_range(BLOCK_BYTES + 4096, 8192);
     assert!(harness.state.get_status().charged_index_bytes < 1000);
-    assert_eq!(wait_and_seal(&mut harness), 0);
-    assert_eq!(harness.state.get_file_statistics(FILE.id).unwrap().block_count, 4);
-    assert!(harness.state.get_status().charged_index_bytes < FILE_CHARGE_BYTES + 400);
-    // A new leader finds them too.
-    for mut finder in [finder, DeadChunkFinder::new(BLOCK_BYTES as u32, 4096)] {
+    let check_dead_chunks = |mut finder: DeadChunkFinder, harness: &mut Harness| {
         let changes = harness.state.take_changes();
         let dead = finder.find_dead_chunks(&harness.state.create_index_snapshot(), [changes]);
         let chunks = dead.iter().flat_map(|dead| dead.chunks.iter().map(|run| (dead.piece, run)));
         assert_eq!(Vec::from_iter(chunks), [(piece, 257..259)]);
-    }
+    };
+    harness.expire_history();
+    check_dead_chunks(finder, &mut harness);
+
+    assert_eq!(wait_and_seal(&mut harness), 0);
+    assert_eq!(harness.state.get_status().sealed_bytes, PIECE_BYTES + 8192);
+    // A new leader finds them too, although it has seen no change.
+    harness.state.take_changes();
+    check_dead_chunks(DeadChunkFinder::new(BLOCK_BYTES as u32, 4096), &mut harness);
 }
 
 #[test]
