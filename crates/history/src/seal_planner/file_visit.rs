@@ -127,7 +127,7 @@ impl<'a> FileVisit<'a> {
     fn describe_version(&mut self, block: &Block, version: Version) -> VersionData {
         let versions = &self.file.versions;
         let data = VersionData::new(block, version, versions, self.snapshot, self.block_bytes);
-        self.item_count += data.entry_count;
+        self.item_count += data.row_count as usize;
         data
     }
 

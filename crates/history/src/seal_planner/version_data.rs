@@ -1,16 +1,18 @@
 //! The rule of sealing: which versions of a block are worth a rewrite.
 //!
-//! A version is *fragmented* if it has many pieces, or mostly small ones. It is rewritten only if
+//! A version is *fragmented* if it has many pieces, or mostly small ones, and few holes. It is rewritten only if
 //! that releases three quarters of the bytes that it writes, so shared data is never stored twice.
 
 use piecelog_proto::Version;
 
 use crate::IndexSnapshot;
-use crate::block::{Block, Entry};
+use crate::block::{Block, Entry, MAX_EXACT_ROWS, merge_rows};
 use crate::versions::VersionLog;
 
 /// A version of a block with more pieces is fragmented, whatever their size.
 const MAX_PIECE_COUNT: usize = 16;
+/// An image needs an entry for the data between any two holes, so it can exceed what it replaces.
+const MAX_RANGES_PER_REPLACED_ENTRY: usize = 4;
 
 /// Describes the data of one block at one retained version.
 #[derive(Default)]
@@ -20,7 +22,7 @@ pub(super) struct VersionData {
     pub is_fragmented: bool,
     /// For each entry that no older version shows, the number of copies of its piece and its length.
     new_entries: Vec<(u64, u64)>,
-    pub entry_count: usize,
+    pub row_count: u64,
 }
 
 impl VersionData {
@@ -32,13 +34,15 @@ impl VersionData {
         block_bytes: u32,
     ) -> Self {
         let previous_hold = versions.find_hold_before(version.min(versions.get_floor()));
-        let (mut data, mut pieces) = (Self::default(), Vec::new());
+        let (mut data, mut pieces, mut runs) = (Self::default(), Vec::new(), Vec::new());
         let (mut small_bytes, mut has_only_images) = (0, true);
         for entry in block.iter_visible(version) {
             let Some(piece) = entry.get_piece() else { continue };
             let (piece_bytes, copy_count) = describe_piece(&entry, snapshot);
             let byte_count = u64::from(entry.count_bytes());
             data.byte_count += byte_count;
+            data.row_count += u64::from(entry.get_rows(0).count);
+            runs.push(entry.get_rows(0));
             small_bytes += if piece_bytes < block_bytes { byte_count } else { 0 };
             has_only_images &= entry.is_image() && entry.get_pack_number().is_none();
             // Each write in a pack needs its own fetch.
@@ -47,7 +51,6 @@ impl VersionData {
                 data.new_entries.push((copy_count, byte_count));
             }
         }
-        data.entry_count = pieces.len();
         pieces.sort_unstable();
         pieces.dedup();
         data.byte_count = data.byte_count.min(block_bytes.into());
@@ -55,6 +58,11 @@ impl VersionData {
         let min_count = if has_only_images { 3 } else { 2 };
         data.is_fragmented = pieces.len() > MAX_PIECE_COUNT
             || (pieces.len() >= min_count && 2 * small_bytes >= data.byte_count);
+        let max_range_count = MAX_RANGES_PER_REPLACED_ENTRY * runs.len();
+        if data.is_fragmented && data.row_count > max_range_count as u64 {
+            data.is_fragmented =
+                data.row_count <= MAX_EXACT_ROWS && merge_rows(runs).len() <= max_range_count;
+        }
         data.new_entries.sort_unstable();
         data
     }

@@ -10,7 +10,7 @@ use piecelog_proto::compaction::{BLOCK_BYTES, BLOCKS_PER_SEALED_PIECE, SealVersi
 use piecelog_proto::log::{Change, VersionSelector};
 use piecelog_proto::publication::{DiffVersions, SetRetention};
 use piecelog_proto::record::Record;
-use piecelog_proto::{ByteRange, ErrorKind, FileId, FileKey, Version};
+use piecelog_proto::{ByteRange, ErrorKind, FileId, FileKey, StridedRange, Version};
 
 use crate::harness::*;
 
@@ -324,4 +324,24 @@ fn removal_of_a_sealed_file_with_a_tag_for_each_block_takes_linear_work() {
         command_count += 1;
     }
     assert!(command_count < 8 * block_count, "{command_count} clock commands");
+}
+
+#[test]
+fn strided_writes_are_rewritten_only_if_they_leave_few_holes() {
+    for (stride, expected_bytes) in [(24, BLOCK_BYTES), (64, 0)] {
+        let mut harness = Harness::default();
+        for (offset, length) in [(0, 8), (8, 4), (12, 12)] {
+            let rows =
+                StridedRange { offset, length, stride, count: (BLOCK_BYTES / stride) as u32 };
+            let record = harness.create_record(&[rows]);
+            harness.commit_change(FILE, create_write(record)).unwrap();
+        }
+        harness.commit_change(FILE, Change::Truncate { size: BLOCK_BYTES }).unwrap();
+        assert_eq!(wait_and_seal(&mut harness), expected_bytes);
+        let status = harness.state.get_status();
+        assert!(
+            status.sealed_bytes > 0 && status.charged_index_bytes < 1000,
+            "stride {stride}: {status:?}"
+        );
+    }
 }
