@@ -39,14 +39,18 @@ fn clones_are_refused_at_the_configured_index_limit() {
     let cluster = TestCluster::start();
     let cli = &cluster.cli;
     let file = cluster.connect().create("/source", false).unwrap();
-    // Each block is charged 380 bytes, so the source takes 3.8 MB.
-    file.write_strided(0, 1, 1 << 20, vec![1; 10_000].into()).unwrap();
+    // Each block is charged 460 bytes, so the source takes 3.8 MB. A block with two small pieces
+    // stays unsealed while the history retains version 0.
+    for offset in [0, 2] {
+        file.write_strided(offset, 1, 1 << 20, vec![1; 8260].into()).unwrap();
+    }
     cli.run("settings --max-index-size 1MiB");
     let write_byte = || file.write(0, "x".into()).map_err(|error| error.kind);
     wait_until("the lower limit applies", || write_byte() == Err(ErrorKind::NoSpace));
     cli.run("settings --max-index-size 10MB");
     wait_until("the higher limit applies", || write_byte().is_ok());
-    cli.run("clone /source /first");
+    // The writes are charged more until they have reached all of their blocks.
+    wait_until("one clone fits", || cli.build_command("clone /source /first").ok().is_ok());
     cli.assert_failure("clone /source /second", 1, "max_index_size 10000000");
     cli.run("rm /first");
     wait_until("a clone fits again", || cli.build_command("clone /source /second").ok().is_ok());
