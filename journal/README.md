@@ -58,6 +58,7 @@ Each entry has a problem, the options with their numbers, and the choice.
 - [Keeping the tags of a replaced file](decisions/replaced-files.md)
 - [Replicas prove their history and their state](decisions/replica-comparison.md)
 - [Restart rules for Raft replicas](decisions/restart-rules.md)
+- [Sealing](decisions/sealing.md)
 - [Deterministic simulation](decisions/simulation.md)
 - [The latency of one write](decisions/single-write-latency.md)
 - [Small writes](decisions/small-writes.md)
