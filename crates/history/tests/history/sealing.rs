@@ -166,6 +166,7 @@ fn small_overwrite_releases_the_chunks_that_it_hides_and_causes_no_rewrite() {
 
     assert_eq!(wait_and_seal(&mut harness), 0);
     assert_eq!(harness.state.get_status().sealed_bytes, PIECE_BYTES + 8192);
+    assert!(harness.state.get_status().charged_index_bytes < 400 + FILE_CHARGE_BYTES);
     // A new leader finds them too, although it has seen no change.
     harness.state.take_changes();
     check_dead_chunks(DeadChunkFinder::new(BLOCK_BYTES as u32, 4096), &mut harness);
