@@ -64,6 +64,7 @@ Each entry has a problem, the options with their numbers, and the choice.
 - [Small writes](decisions/small-writes.md)
 - [Preallocated snapshots](decisions/snapshot-space.md)
 - [Stalls when a node fails or returns](decisions/stalls.md)
+- [The data path of a storage node](decisions/store-data-path.md)
 - [Storage epochs, comparison and reclamation](decisions/storage-epochs.md)
 - [Verified departures and absent disks](decisions/verified-departures.md)
 - [Verifying reads without trusting the servers](decisions/verification.md)

@@ -105,7 +105,8 @@ impl RowLocations {
         let ranges =
             reads.iter().zip(&row_lists).flat_map(|(read, rows)| list_file_ranges(read, rows));
         let ranges = Vec::from_iter(ranges);
-        if reads[0].uses_page_cache() {
+        // The neighbors of a shard are mostly parity and dead chunks, which no scan needs.
+        if reads.iter().all(|read| read.uses_page_cache() && read.piece.info.shard.is_none()) {
             volume.disk.readahead.record_reads(volume, file, &ranges);
         }
         let mut buffers = file.read_ranges(&ranges).await?.into_iter();
