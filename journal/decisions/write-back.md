@@ -48,6 +48,8 @@ Seconds, as the median and the range of three alternating runs on an idle machin
 | `cdo` to classic NetCDF | 3.18 (2.91-3.59) | 2.07 (2.06-2.24) | 1.33 (1.21-1.44) |
 | `ncks` to classic NetCDF | 0.861 (0.746-0.892) | 0.579 (0.563-0.656) | 0.457 (0.392-0.463) |
 
+NetCDF-4 was not buffered in these runs: HDF5 truncates after its first write, and that version passed for another client's. It no longer does, which was not timed.
+
 I expected `/proc/TID/stack` to dominate, but it takes 6% of the mount's CPU time. Wake-ups do: a write has about 1.3 context switches in the mount, and a read through a
 read-write descriptor 6 more, for its fanotify event. Ignoring those events under a delegation would let a copy end early while the mount is paused.
 

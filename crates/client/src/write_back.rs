@@ -125,6 +125,10 @@ impl BufferedFile {
         if let Some(delegation) = self.find_delegation() {
             delegation.end_and_wait().await?;
         }
+        // The version of that change must not pass for one of another client.
+        let mut commits = self.usage.commits.lock();
+        (commits.count, commits.bounds) = (0, None);
+        drop(commits);
         self.writer.get_failure()
     }
 

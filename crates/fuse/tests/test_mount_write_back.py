@@ -45,6 +45,15 @@ def test_small_writes_share_versions_and_are_committed_at_close(mount, path, fil
     assert content == data and version < 200
 
 
+def test_own_truncation_does_not_end_the_buffering(path, file):
+    """HDF5 begins each file in this way."""
+    with path.open("wb", buffering=0) as stream:
+        stream.write(b"header")
+        stream.truncate(100)
+        write_lines(stream, 200)
+    assert file.stat().version < 100
+
+
 def test_buffer_is_committed_without_a_request(path, file):
     with path.open("wb", buffering=0) as stream:
         data = write_lines(stream, 2)
