@@ -223,6 +223,8 @@ def test_killed_mount_exits_during_a_very_large_read(cluster, file, tmp_path):
     try:
         wait_until(tmp_path.is_mount)
         reader = subprocess.Popen(["dd", f"if={tmp_path}{file.path}", "of=/dev/null", "bs=256M"])
+        # The mount also holds the file for the event of the first read, which a kill denies.
+        wait_until(lambda: count_read_bytes() >= 256 * MIB)
         wait_until(is_holding_the_file)
         mount.kill()
         assert mount.wait(60) != 0
