@@ -42,6 +42,7 @@ Each entry has a problem, the options with their numbers, and the choice.
 - [The mount waits, and survives its process](decisions/mount-waiting.md)
 - [One meaning for locks](decisions/lock-lifetime.md)
 - [The namespace](decisions/namespace.md)
+- [A cache of names under a lease](decisions/name-cache.md)
 - [An inode table, and a feed of changes](decisions/inode-table.md)
 - [Stale reads are ordered by revisions](decisions/stale-read-revisions.md)
 - [Overload and fairness](decisions/overload.md)

@@ -53,5 +53,6 @@ is therefore not computed below feature level 4 either: revisions, events, the i
 | Memory | 331 B per file, of which the inode's record has 128 B and its `Arc` 16 B |
 | Snapshot | 178 B per file, most of it field names |
 
-Reaching 300 B needs a smaller record: it repeats the file ID three times, with its key, and has an `Option<u64>` of 16 B. The memory of format 3 was not measured.
+That record repeated the file ID twice, and its options had 16 B each. One of 104 B without them takes 298 B for each further file, between 0.1 and 2 million. The memory of format 3 was not measured.
+A listing of those 2 million files for `fsck` takes 2 s in a test build, in 11 pages that together scan the table once.
 The rename of a directory to a longer path still walks its subtree inside `apply`, to check the limit of path lengths.

@@ -152,3 +152,30 @@ impl Interest {
         self.listed_until.as_deref().is_none_or(|last| name <= last)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_fill_that_a_notice_has_overtaken_is_not_stored() {
+        let mut content =
+            Content::new(CacheId(1), Timestamp { instant: Instant::now(), unix_ms: 0 });
+        let inode = ResolvedInode {
+            inode: Inode::new_root(0),
+            parent: None,
+            rename_revision: 0,
+            earlier_version: None,
+        };
+        let key = EntryKey::new(InodeId::ROOT, "new");
+        content.apply_notice(CacheNotice {
+            ended_interests: vec![InodeId::ROOT],
+            ..Default::default()
+        });
+        for (notice_count, expected) in [(None, None), (Some(0), None), (Some(1), Some(None))] {
+            let fill = CacheFill { notice_count, inode, entries: Vec::new(), is_complete: true };
+            content.store_fill(&EntrySelection::Nothing, &fill);
+            assert_eq!(content.find_entry(&key), expected);
+        }
+    }
+}
