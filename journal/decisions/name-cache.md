@@ -61,6 +61,7 @@ Each change includes one request that acknowledges its notice. The cache removed
 
 `import numpy` takes 627 requests at first, and 260 again. Fifteen processes that import it together on a new mount send 96 requests to the root group: 37 fills, 15 holds,
 and 44 polls in the 11 s that they took on an overloaded machine. They also send 3,795 requests for versions to the log groups.
+In the simulator, 12,000 processes on 800 caches, of which each makes over 2,000 lookups, send 41,195 requests to the root group (`CACHE_MOUNT_COUNT=800`).
 
 `cached_lookups_are_linearizable_under_faults` passed 40 seeds. It detects a cache that ignores its lease, a leader that forgets the caches, and an update that overtakes another cache.
 It missed a fill that a notice overtakes, for which there is a unit test.
