@@ -93,10 +93,8 @@ impl NamespaceCache {
 
     /// Like [`Self::get_inode`], but needs no interest of its own while `key` still names the inode.
     pub async fn get_child(&self, id: InodeId, key: &EntryKey) -> Result<(Inode, Option<InodeId>)> {
-        let is_child = |inode: &Inode| inode.id == id && is_covered_by_directory(inode);
-        if let Some(inode) = self.query_content(|content| content.find_entry(key)?.filter(is_child))
-        {
-            return Ok((inode, Some(key.directory)));
+        if let Some(child) = self.find_child(id, key) {
+            return Ok(child);
         }
         self.get_inode(id).await.map(|resolved| (resolved.inode, resolved.parent))
     }
@@ -104,6 +102,26 @@ impl NamespaceCache {
     /// Returns whether the cache knows that `key` names the inode `id`. It sends no request.
     pub fn is_linked(&self, id: InodeId, key: &EntryKey) -> bool {
         self.query_content(|content| content.find_entry(key)?).is_some_and(|inode| inode.id == id)
+    }
+
+    /// Returns whether [`Self::find_entry`] would need no request now.
+    pub fn contains_entry(&self, key: &EntryKey) -> bool {
+        let find_attributes = |content: &Content| match content.find_entry(key)? {
+            Some(inode) if !is_covered_by_directory(&inode) => {
+                content.find_interest(inode.id).map(drop)
+            }
+            _ => Some(()),
+        };
+        self.query_content(find_attributes).is_some()
+    }
+
+    /// Returns the result of [`Self::get_child`], if that needs no request now.
+    pub fn find_child(&self, id: InodeId, key: &EntryKey) -> Option<(Inode, Option<InodeId>)> {
+        let is_child = |inode: &Inode| inode.id == id && is_covered_by_directory(inode);
+        self.query_content(|content| match content.find_interest(id) {
+            Some(interest) => Some((interest.inode.inode, interest.inode.parent)),
+            None => Some((content.find_entry(key)?.filter(is_child)?, Some(key.directory))),
+        })
     }
 
     /// Returns the directory, and the name, ID and kind of each entry in the order of the names. An

@@ -68,7 +68,7 @@ pub(crate) struct Dispatcher {
     kernel: Arc<KernelState>,
     files: Arc<Files>,
     locks: Arc<Locks>,
-    namespace: Namespace,
+    pub(crate) namespace: Namespace,
     resumption: Resumption,
     metrics: RequestMetrics,
 }

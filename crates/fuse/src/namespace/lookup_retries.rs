@@ -33,11 +33,14 @@ impl Namespace {
         Errno::ESTALE
     }
 
+    pub(crate) fn is_retried(&self, key: &EntryKey) -> bool {
+        self.retried_paths.0.lock().get(key).is_some_and(|time| time.elapsed() < RETRY_TIMEOUT)
+    }
+
     /// Returns whether it has held the file, which may have been deleted before that.
     pub(crate) async fn hold_if_retried(&self, node: &Node) -> Result<bool> {
-        let request_time = self.retried_paths.0.lock().get(&node.key).copied();
         if let EntryKind::File(key) = node.entry.kind
-            && request_time.is_some_and(|time| time.elapsed() < RETRY_TIMEOUT)
+            && self.is_retried(&node.key)
         {
             let hold = self.files.held_files.hold_file(key).await?;
             tokio::spawn(async move {

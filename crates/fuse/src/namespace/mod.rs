@@ -1,6 +1,7 @@
 //! Names, directories, and the attributes that the root group stores.
 
 pub(crate) mod attribute_changes;
+pub(crate) mod cached_requests;
 pub(crate) mod directory_lookups;
 pub(crate) mod entries;
 pub(crate) mod inode_details;

@@ -14,6 +14,7 @@ use tokio::sync::Semaphore;
 
 use crate::dispatch::HELPER_HANDLE;
 use crate::dispatch::waiting::WaitingDispatcher;
+use crate::namespace::Namespace;
 
 /// The number of threads that copy requests from the kernel.
 pub(crate) const SESSION_THREAD_COUNT: usize = 8;
@@ -47,6 +48,12 @@ impl Adapter {
             }
             _ => run(&self.spawning),
         }
+    }
+
+    fn query_cache(&self, request: &Request, is_cached: impl FnOnce(&Namespace) -> bool) -> bool {
+        request.pid() != 0
+            && self.waiting.is_ready()
+            && is_cached(&self.waiting.dispatcher.namespace)
     }
 
     /// Only `spawning` receives interrupts, on which the wait of a caller without an ID depends.
@@ -139,11 +146,39 @@ impl Filesystem for Adapter {
         });
     }
 
+    fn lookup(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
+        let is_local =
+            self.query_cache(request, |namespace| namespace.is_lookup_cached(parent, name));
+        self.run_request(is_local, |adapter| adapter.lookup(request, parent, name, reply));
+    }
+
+    fn getattr(
+        &self,
+        request: &Request,
+        number: INodeNo,
+        handle: Option<FileHandle>,
+        reply: ReplyAttr,
+    ) {
+        let is_local = self.query_cache(request, |namespace| namespace.is_status_cached(number));
+        self.run_request(is_local, |adapter| adapter.getattr(request, number, handle, reply));
+    }
+
+    fn getxattr(
+        &self,
+        request: &Request,
+        number: INodeNo,
+        name: &OsStr,
+        size: u32,
+        reply: ReplyXattr,
+    ) {
+        let is_local =
+            self.query_cache(request, |namespace| namespace.lacks_extended_attributes(number));
+        self.run_request(is_local, |adapter| adapter.getxattr(request, number, name, size, reply));
+    }
+
     spawn_requests! {
-        fn lookup(parent: INodeNo, name: &OsStr, reply: ReplyEntry);
         fn forget(number: INodeNo, nlookup: u64);
         fn batch_forget(nodes: &[Forget]);
-        fn getattr(number: INodeNo, handle: Option<FileHandle>, reply: ReplyAttr);
         fn statx(number: INodeNo, handle: Option<FileHandle>, mask: StatxMask, reply: ReplyStatx);
         fn setattr(
             number: INodeNo, changes: SetAttr, handle: Option<FileHandle>, kill_suid_gid: bool,
@@ -204,7 +239,6 @@ impl Filesystem for Adapter {
             number: INodeNo, name: &OsStr, value: &[u8], flags: XattrFlags, position: u32,
             kill_sgid: bool, reply: ReplyEmpty
         );
-        fn getxattr(number: INodeNo, name: &OsStr, size: u32, reply: ReplyXattr);
         fn listxattr(number: INodeNo, size: u32, reply: ReplyXattr);
         fn removexattr(number: INodeNo, name: &OsStr, reply: ReplyEmpty);
         fn fallocate(
