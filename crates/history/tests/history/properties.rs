@@ -37,6 +37,8 @@ enum Profile {
     Images,
     /// Images, and limits so low that analyses and images are often omitted.
     LowLimits,
+    /// All operations, with blocks so small that a file has several extents, and frequent sealing.
+    Extents,
 }
 
 struct Scenario {
@@ -44,6 +46,7 @@ struct Scenario {
     profile: Profile,
     /// The scenario began at the first feature level.
     has_first_level: bool,
+    has_sealing: bool,
     options: HistoryOptions,
     /// Writes start below this offset.
     max_offset: u64,
@@ -86,6 +89,9 @@ impl Scenario {
             options.max_analysis_rows = rng.random_range(1..40);
             options.max_rewind_entries = rng.random_range(0..20);
         }
+        if profile == Profile::Extents {
+            options.block_bytes = 1 << rng.random_range(1..3);
+        }
         let (chunk_bytes, has_first_level) = (1 << (seed % 5 / 2), seed.is_multiple_of(4));
         let mut scenario = Self {
             chunk_bytes,
@@ -99,6 +105,7 @@ impl Scenario {
             rng,
             profile,
             has_first_level,
+            has_sealing: true,
             harness: match has_first_level {
                 true => Harness::at_first_feature_level(options.clone()),
                 false => Harness::new(options.clone()),
@@ -119,7 +126,11 @@ impl Scenario {
     fn run_step(&mut self) {
         let files = self.files.iter().filter(|(_, model)| !model.is_deleted);
         let file = *files.choose(&mut self.rng).unwrap().0;
-        match self.rng.random_range(0..254) {
+        if self.profile == Profile::Extents && self.rng.random_ratio(1, 20) {
+            self.run_planner(0.05);
+            self.seal_random_blocks(file);
+        }
+        match self.rng.random_range(0..if self.has_sealing { 254 } else { 238 }) {
             0..110 => self.commit_random_change(file),
             110..116 => self.write_conditionally(file),
             116..130 if self.profile != Profile::Exact => self.commit_random_image(file),
@@ -140,7 +151,7 @@ impl Scenario {
             236 if self.rng.random_ratio(1, 3) => self.check_released_chunks(),
             237 if self.rng.random_ratio(1, 3) => self.restart_finder(),
             238..246 => self.seal_random_blocks(file),
-            246..250 => self.run_planner(),
+            246..250 => _ = self.run_planner(0.05),
             250..254 if self.profile != Profile::Exact => {
                 self.commit_image_with_random_copies(file)
             }
@@ -170,16 +181,26 @@ impl Scenario {
 }
 
 fn run_scenarios(profile: Profile) {
+    // Sealing often expires the history first, so only scenarios without it get a long one.
+    let (default_count, sealing_options): (_, &[_]) = match profile {
+        Profile::Extents => (10, &[true]),
+        _ => (100, &[false, true]),
+    };
     let seed_count = std::env::var("PIECELOG_HISTORY_SEED_COUNT");
     let mut sealed_bytes = 0;
-    for seed in 0..seed_count.map_or(100, |count| count.parse().unwrap()) {
-        println!("seed {seed}");
-        let mut scenario = Scenario::new(seed, profile);
-        (0..STEP_COUNT).for_each(|_| scenario.run_step());
-        scenario.check_all_versions();
-        scenario.check_released_chunks();
-        scenario.check_final_reclamation();
-        sealed_bytes += scenario.sealed_bytes;
+    for seed in 0..seed_count.map_or(default_count, |count| count.parse().unwrap()) {
+        for &has_sealing in sealing_options {
+            println!("seed {seed}, has_sealing {has_sealing}");
+            let mut scenario = Scenario { has_sealing, ..Scenario::new(seed, profile) };
+            (0..STEP_COUNT).for_each(|_| scenario.run_step());
+            if has_sealing && profile != Profile::Exact && seed % 2 == 1 {
+                scenario.check_end_of_rewrites();
+            }
+            scenario.check_all_versions();
+            scenario.check_released_chunks();
+            scenario.check_final_reclamation();
+            sealed_bytes += scenario.sealed_bytes;
+        }
     }
     assert!(sealed_bytes > 0, "no scenario has sealed a block");
 }
@@ -197,6 +218,11 @@ fn images_change_no_retained_version() {
 #[test]
 fn omitted_analyses_and_images_change_no_retained_version() {
     run_scenarios(Profile::LowLimits);
+}
+
+#[test]
+fn sealing_across_extents_changes_no_retained_version() {
+    run_scenarios(Profile::Extents);
 }
 
 /// Mutates the fields of a command. Its compact parts have a length prefix, so they are unwrapped.

@@ -28,15 +28,17 @@ impl Scenario {
         self.sealed_bytes += self.harness.state.get_status().sealed_bytes;
     }
 
-    /// Plays the leader and a worker, which may stop after any step.
-    pub fn run_planner(&mut self) {
+    /// Plays the leader and a worker, which stops before each image with `stop_probability`.
+    /// Returns the number of planned rewrites.
+    pub fn run_planner(&mut self, stop_probability: f64) -> usize {
         let changed_files = self.files.keys().map(|file| file.id).collect();
         let plan = plan_round(&mut self.planner, &self.harness, 0, changed_files);
         for batch in plan.batches {
             self.harness.apply(Command::SealBlocks(batch)).unwrap();
         }
+        let rewrite_count = plan.rewrites.len();
         if self.profile == Profile::Exact {
-            return;
+            return rewrite_count;
         }
         for rewrite in plan.rewrites {
             let file = FileKey { id: rewrite.blocks.file, ..FILE };
@@ -48,14 +50,25 @@ impl Scenario {
             };
             for range in list_piece_ranges(rewrite.blocks, self.options.block_bytes.into()) {
                 for &version in &versions {
-                    if self.rng.random_ratio(1, 20) {
-                        return;
+                    if self.rng.random_bool(stop_probability) {
+                        return rewrite_count;
                     }
                     self.harness.image_copies = rewrite.copies.clone();
                     self.commit_image(file, version, range, false, false);
                 }
             }
         }
+        rewrite_count
+    }
+
+    /// Checks that the planner stops rewriting files that no longer change.
+    pub fn check_end_of_rewrites(&mut self) {
+        self.settle_staged_piece();
+        let rewrite_counts = Vec::from_iter((0..8).map(|_| {
+            self.harness.advance_clock(0);
+            self.run_planner(0.0)
+        }));
+        assert!(rewrite_counts.ends_with(&[0, 0]), "rewrites per round: {rewrite_counts:?}");
     }
 
     /// Names any versions as copies, of which only those with the same content may get the image.
