@@ -62,10 +62,11 @@ the sharers agree, would seal ensembles of perturbed clones, but can double thei
 
 ## Figures
 
-These are single runs on a shared 32-core machine with a load average of 90 to 185, so times are inflated.
-
 **Generated metadata**, through the real commands, planner and snapshot format, in one process and without data
-(`crates/history/examples/sealed_index.rs`). 125 TB is one of the eight log groups of a cluster with 1 PB.
+(`crates/history/examples/sealed_index.rs`). With `--size 1PB --group-count 32`, on an idle machine with 32 cores, one replica of all groups took **3.36 MB
+per TB charged and 4.31 resident**. A group of 31 TB had a snapshot of 26 MB, and was restored in 1.5 s. No node process has held 1 PB.
+
+The table has single runs on a shared machine with a load average of 90 to 185, so its times are inflated. 125 TB is one of eight groups of 1 PB.
 
 | | 125 TB, pieces of 4 MiB | 1 TB, pieces of 1 MiB | 100 GB of 40 KB, unsealed |
 |---|---|---|---|
@@ -79,5 +80,20 @@ These are single runs on a shared 32-core machine with a load average of 90 to 1
 The figures of a storage node are calculated from its measured 31 to 56 B per piece. Pieces of 1 MiB, from compaction or from writes of
 up to 64 MiB, are sealed without a rewrite, and cost it four times as much as those of 4 MiB.
 
+**Real data** on nine processes of one idle machine with 32 cores, with one disk and the data in the page cache. The command was
+`scripts/measure_sealing.py BINARY --seal-after AGE --rate 4000 --clients 256 --processes 4 --cycles 6 --cycle-duration 5s --kept-cycles 6 --warmup 10s`,
+in three alternating runs each. That is 160 MB/s, with a retention of 2 s and no history size.
+
+| | `--seal-after 1h` | `--seal-after 3s` |
+|---|---|---|
+| Write p99 | 15.1, 15.3, 15.7 ms | 17.4, 17.6, 19.8 ms: 15% more in the median, and 29% in the worst run |
+| Write p50 | 6.7 to 7.0 ms | 7.7 to 8.1 ms |
+| CPU time of the whole run | 190 s | 222 s |
+| Index after 9, 18 and 27 s | 3.8, 7.3, 10.8 MB | 2.0 MB each time, with a backlog of 134 to 191 MB |
+
+A run of 65 cycles of 6 s at 500 writes/s, of which four were kept, had a flat index (0.3 to 0.5 MB) and flat disks (1.5 to 1.7 GB) from the first
+minute. The memory of the processes rose for five minutes, to 310 MB on log nodes and 500 MB on storage nodes, and was level for the last 90 s. The
+cause of that rise was not examined. Neither were the device bytes of the overwriting load, beyond a test that hot blocks get no rewrite.
+
 **Planted bugs.** Each of the eleven in `crates/history/planted-bugs.toml` was detected, nine by the reference model and two by all eight
-tested seeds of the episode `sealing`.
+tested seeds of the episode `sealing`. They were switched on one at a time in a single build.
