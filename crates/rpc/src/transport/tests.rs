@@ -1,10 +1,18 @@
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use rustls::client::UnbufferedClientConnection;
+use rustls::crypto::{CipherSuiteCommon, CryptoProvider, ring};
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use rustls::server::UnbufferedServerConnection;
+use rustls::{ClientConfig, RootCertStore, ServerConfig, SupportedCipherSuite, Tls13CipherSuite};
 use tokio::sync::mpsc;
 
 use super::*;
 use crate::CertificateAuthority;
+use crate::credentials::NODE_SERVER_NAME;
 use crate::frame::FrameHeader;
 use crate::tls::{TlsAcceptor, TlsConnector};
 
@@ -27,6 +35,38 @@ async fn connect_pair(use_tls: bool, window_bytes: usize) -> (Transport, Transpo
         server
     };
     tokio::join!(connect, accept)
+}
+
+/// Returns a client and a server that update their keys after `record_count` records.
+fn create_ciphers(record_count: u64) -> (Cipher, Cipher) {
+    let suite = ring::cipher_suite::TLS13_AES_128_GCM_SHA256.tls13().unwrap();
+    let common = CipherSuiteCommon { confidentiality_limit: record_count, ..suite.common };
+    let suite = Box::leak(Box::new(Tls13CipherSuite { common, ..*suite }));
+    let cipher_suites = vec![SupportedCipherSuite::Tls13(suite)];
+    #[expect(deprecated, reason = "the provider lacks only post-quantum key exchange")]
+    let provider = Arc::new(CryptoProvider { cipher_suites, ..ring::default_provider() });
+    let authority = CertificateAuthority::generate().unwrap();
+    let node = authority.issue_node_certificate().unwrap();
+    let parse_certificate = |pem: &str| CertificateDer::from_pem_slice(pem.as_bytes()).unwrap();
+    let key = PrivateKeyDer::from_pem_slice(node.private_key.as_str().as_bytes()).unwrap();
+    let mut roots = RootCertStore::empty();
+    roots.add(parse_certificate(&authority.certificate)).unwrap();
+    let client = ClientConfig::builder_with_provider(provider.clone())
+        .with_safe_default_protocol_versions()
+        .unwrap()
+        .with_root_certificates(roots)
+        .with_no_client_auth();
+    let mut server = ServerConfig::builder_with_provider(provider)
+        .with_safe_default_protocol_versions()
+        .unwrap()
+        .with_no_client_auth()
+        .with_single_cert(vec![parse_certificate(&node.certificate)], key)
+        .unwrap();
+    server.send_tls13_tickets = 0;
+    let name = NODE_SERVER_NAME.try_into().unwrap();
+    let client = UnbufferedClientConnection::new(client.into(), name).unwrap();
+    let server = UnbufferedServerConnection::new(server.into()).unwrap();
+    (Cipher::Client(client.into()), Cipher::Server(server.into()))
 }
 
 fn build_payload(length: usize) -> Bytes {
@@ -61,6 +101,49 @@ async fn frames_arrive_whole_however_the_stream_splits_them() {
         tokio::select! {
             error = client.transfer_frames(&requests, usize::MAX, take_payload) => panic!("{error}"),
             error = server.transfer_frames(&responses, 0, echo_frame) => panic!("{error}"),
+            () = check_payloads => {}
+        }
+    }
+}
+
+/// A connection updates its keys after 2^24 records, which a busy one sends within hours.
+#[tokio::test]
+async fn frames_arrive_across_key_updates() {
+    for (window_bytes, is_echoed) in [(777, true), (1 << 20, true), (777, false), (1 << 20, false)]
+    {
+        let (client_stream, server_stream) = tokio::io::duplex(window_bytes);
+        let [mut client, mut server] =
+            [client_stream, server_stream].map(|stream| Transport::new(Box::new(stream)));
+        let (client_cipher, server_cipher) = create_ciphers(50);
+        let connect = async {
+            client.start_tls(client_cipher).await?;
+            client.send_handshake_frame(OutboundFrame::encode_keepalive()).await
+        };
+        let accept = async {
+            server.start_tls(server_cipher).await?;
+            server.receive_handshake_frame().await
+        };
+        tokio::try_join!(connect, accept).unwrap();
+        let [requests, responses] = [(); 2].map(|()| SendQueue::default());
+        let (sender, mut receiver) = mpsc::unbounded_channel();
+        let take_payload = |frame: InboundFrame| sender.send(frame.payload).unwrap();
+        let handle_request = |frame: InboundFrame| match is_echoed {
+            true => responses.push_frame(build_frame(0, frame.payload.len())),
+            false => take_payload(frame),
+        };
+        let check_payloads = async {
+            let lengths = [10, 300_000, 20_000, 0];
+            for round in 0..100 {
+                let lengths = &lengths[..=round % lengths.len()];
+                lengths.iter().for_each(|&length| requests.push_frame(build_frame(0, length)));
+                for &length in lengths {
+                    assert!(receiver.recv().await == Some(build_payload(length)), "round {round}");
+                }
+            }
+        };
+        tokio::select! {
+            error = client.transfer_frames(&requests, usize::MAX, take_payload) => panic!("{error}"),
+            error = server.transfer_frames(&responses, usize::MAX, handle_request) => panic!("{error}"),
             () = check_payloads => {}
         }
     }
