@@ -56,6 +56,8 @@ pub(crate) struct ReplicaManager {
     root_service: Arc<RootService>,
     pub(crate) log_service: Arc<LogService>,
     log_replicas: Mutex<BTreeMap<GroupId, Replica<LogMachine>>>,
+    /// The empty replicas that a recovery needs in the founding state, each with its voters.
+    groups_to_refound: Mutex<BTreeMap<GroupId, Vec<NodeId>>>,
     /// The latest map version whose assignments are in effect.
     reconciled_version: watch::Sender<u64>,
     /// Every replica has a receiver, which it drops once this is true and it does not lead.
@@ -113,6 +115,7 @@ impl ReplicaManager {
             witness,
             raft_router,
             log_replicas: Mutex::default(),
+            groups_to_refound: Mutex::default(),
             reconciled_version: watch::Sender::default(),
             is_stopping: watch::Sender::default(),
         }))
@@ -204,6 +207,14 @@ impl ReplicaManager {
             {
                 let groups = vec![(group, GroupOrigin::Founder { voters })];
                 self.open_replicas(&mut replicas, groups, founding).await?;
+            }
+            let groups_to_refound = std::mem::take(&mut *self.groups_to_refound.lock());
+            for (group, voters) in groups_to_refound {
+                if select_status(self.host.list_replica_statuses(), group).last_index == 0 {
+                    self.remove_replica(&mut replicas, group).await?;
+                    let groups = vec![(group, GroupOrigin::Founder { voters })];
+                    self.open_replicas(&mut replicas, groups, founding).await?;
+                }
             }
             let checks = stored_groups.difference(&assigned_groups).map(|&group| async move {
                 self.is_replica_obsolete(group).await.then_some(group)

@@ -10,13 +10,13 @@ use std::time::Duration;
 use futures::future::join_all;
 use piecelog_history::Command;
 use piecelog_log_service::LogMachine;
-use piecelog_proto::cluster::{ClusterMap, CounterSkip};
+use piecelog_proto::cluster::{ClusterMap, CounterSkip, REPLICA_COUNT};
 use piecelog_proto::membership::{RecoverGroups, RecoveredGroups};
-use piecelog_proto::{GroupId, RpcError};
+use piecelog_proto::{GroupId, NodeId, RpcError};
 use piecelog_raft::Replica;
 use piecelog_runtime::Environment;
 
-use super::ReplicaManager;
+use super::{ReplicaManager, fetch_replica_status};
 use crate::provisioning::generate_id;
 
 const RETRY_DELAY: Duration = Duration::from_millis(50);
@@ -36,6 +36,7 @@ impl ReplicaManager {
         let voters =
             self.host.list_replica_statuses().into_iter().flat_map(|replica| replica.voters);
         lost_nodes.extend(voters.filter(|voter| !map.nodes.contains_key(voter)));
+        self.refound_empty_groups(&map, &lost_nodes).await?;
 
         let (mut result, assigned_groups) =
             (RecoveredGroups::default(), self.list_assigned_groups(&map));
@@ -61,6 +62,36 @@ impl ReplicaManager {
             }
         }
         Ok(result)
+    }
+
+    /// A copy of this node's disk may predate one of its log groups. If the node is the last voter
+    /// and no host has any state of the group, the recovery continues from the founding state.
+    /// Fails with `StaleMap`, which the caller retries, until each such replica is in that state.
+    async fn refound_empty_groups(
+        &self,
+        map: &ClusterMap,
+        lost_nodes: &BTreeSet<NodeId>,
+    ) -> Result<(), RpcError> {
+        let (statuses, mut result) = (self.host.list_replica_statuses(), Ok(()));
+        for group in map.list_log_groups() {
+            let hosts = &map.raft_groups[&group];
+            let voters = Vec::from_iter(hosts.iter().copied().take(REPLICA_COUNT));
+            let is_survivor = |node: &&NodeId| !lost_nodes.contains(node);
+            if !voters.iter().filter(is_survivor).eq([&self.context.node_id])
+                || statuses.iter().any(|status| status.group == group && status.last_index > 0)
+            {
+                continue;
+            }
+            let mut is_empty = true;
+            for &host in hosts.iter().skip(REPLICA_COUNT).filter(is_survivor) {
+                is_empty &= fetch_replica_status(&self.context, host, group).await?.last_index == 0;
+            }
+            if is_empty {
+                self.groups_to_refound.lock().insert(group, voters);
+                result = Err(RpcError::StaleMap);
+            }
+        }
+        result
     }
 
     /// Returns the new admin token if `group` is the root group.

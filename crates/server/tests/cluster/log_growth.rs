@@ -14,7 +14,10 @@ use tokio::time::{Instant, sleep};
 use crate::fixture::{TestCluster, create_spec, read_text, run_unstarted, wait_until_resolved};
 
 /// Runs `scenario` on three nodes, with a client whose map is that of the formation.
-fn run_with_groups(log_group_count: u16, scenario: impl AsyncFnOnce(&mut TestCluster, &Client)) {
+pub fn run_with_groups(
+    log_group_count: u16,
+    scenario: impl AsyncFnOnce(&mut TestCluster, &Client),
+) {
     let mut spec = create_spec(3);
     spec.settings.log_group_count = log_group_count;
     spec.settings.max_index_size = ByteSize::mib(1);
@@ -27,7 +30,7 @@ fn run_with_groups(log_group_count: u16, scenario: impl AsyncFnOnce(&mut TestClu
     });
 }
 
-async fn create_files(client: &Client, name: &str, file_count: usize) -> Vec<File> {
+pub async fn create_files(client: &Client, name: &str, file_count: usize) -> Vec<File> {
     let mut files = Vec::new();
     for index in 0..file_count {
         let file = client.create(&format!("/{name}{index}"), false).await.unwrap();
@@ -37,15 +40,15 @@ async fn create_files(client: &Client, name: &str, file_count: usize) -> Vec<Fil
     files
 }
 
-fn list_groups(files: &[File]) -> BTreeSet<GroupId> {
+pub fn list_groups(files: &[File]) -> BTreeSet<GroupId> {
     files.iter().map(|file| file.key().group).collect()
 }
 
-async fn wait_for_group_count(cluster: &TestCluster, group_count: usize) {
+pub async fn wait_for_group_count(cluster: &TestCluster, group_count: usize) {
     cluster.wait_for_map(|map| map.list_log_groups().count() == group_count).await;
 }
 
-async fn wait_for_no_pieces(client: &Client) {
+pub async fn wait_for_no_pieces(client: &Client) {
     wait_until_resolved(async || {
         let space = collect_cluster_status(client).await.space;
         (space.stored_bytes > 0).then(|| format!("{space:?}"))
@@ -80,7 +83,7 @@ fn added_log_nodes_bring_groups_that_earlier_clients_and_storage_nodes_serve() {
 
 /// Adds a node, and returns the group that then begins to form and the index of one of its founders,
 /// which does not lead the root group.
-async fn begin_formation(cluster: &mut TestCluster) -> (GroupId, usize) {
+pub async fn begin_formation(cluster: &mut TestCluster) -> (GroupId, usize) {
     let mut maps = cluster.get_node(0).context().cluster_router.subscribe_map();
     let index = cluster.add_node().await;
     let map = maps.wait_for(|map| map.forming_group.is_some()).await.unwrap().clone();
@@ -138,7 +141,7 @@ fn founders_that_are_restored_to_the_time_of_the_formation_do_not_found_the_grou
 
 /// Writes one byte to each of many blocks, until the index is full. Fails if the status was healthy
 /// before the write that found it full.
-async fn fill_index(client: &Client, file: &File) {
+pub async fn fill_index(client: &Client, file: &File) {
     for step in 0.. {
         let health = collect_cluster_status(client).await.health;
         let writes = (0..50).map(|index| file.write((step * 50 + index) << 20, "x".into()));

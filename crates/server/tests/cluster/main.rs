@@ -22,6 +22,7 @@ mod lock_holders;
 mod log_disks;
 mod log_failover;
 mod log_growth;
+mod log_growth_faults;
 mod log_service;
 mod long_waits;
 mod membership;

@@ -15,7 +15,7 @@ use crate::log_service::create_tag;
 use crate::namespace::wait_for_history_count;
 use crate::security::create_access;
 
-fn list_node_ids(cluster: &TestCluster, indexes: &[usize]) -> Vec<String> {
+pub fn list_node_ids(cluster: &TestCluster, indexes: &[usize]) -> Vec<String> {
     indexes.iter().map(|&index| cluster.get_node_id(index).to_string()).collect()
 }
 
