@@ -81,3 +81,16 @@ def test_file_that_is_removed_just_after_its_open_stays_usable(paths, index):
             os.fchmod(stream.fileno(), 0o600)
             with open(f"/proc/self/fd/{stream.fileno()}") as other:
                 assert other.read() == stream.read() == str(step)
+
+
+def test_cached_version_is_copied_after_it_has_expired(path, file):
+    file.set_retention(0, 0)
+    for step in range(5):
+        file.write(0, b"old %d" % step)
+        assert path.read_bytes() == b"old %d" % step
+        with path.open("rb") as source, path.with_name("copy").open("wb") as target:
+            file.write(0, b"new")
+            # A deferred pin is sent after 100 ms.
+            time.sleep(0.2)
+            assert os.copy_file_range(source.fileno(), target.fileno(), 100, 1) == 4
+        assert path.with_name("copy").read_bytes() == b"ld %d" % step

@@ -142,14 +142,27 @@ def test_acl_of_a_directory_admits_a_group_to_its_new_files(start_mount, directo
 
 
 @needs_root
-@pytest.mark.parametrize("script", ["echo 1 >> model", ": > model", "truncate -s 1 model"])
-def test_change_by_a_user_clears_the_setuid_bit(start_mount, directory, script):
+@pytest.mark.parametrize(
+    ("script", "expected_mode"),
+    [
+        ("echo 1 >> model", 0o777),
+        (": > model", 0o777),
+        ("truncate -s 1 model", 0o777),
+        ("fallocate --length 9 model", 0o777),
+        ("cat source 1<> model", 0o777),
+        ("perl -e 'chown -1, -1, q(model)'", 0o6777),
+    ],
+)
+def test_only_a_change_by_a_user_clears_the_setuid_bit(
+    start_mount, directory, script, expected_mode
+):
     model = start_mount("--allow-other").path / directory[1:] / "model"
     model.parent.mkdir(exist_ok=True)
     model.write_text("old")
+    model.with_name("source").write_text("new")
     model.chmod(0o6777)
     assert run_as_user(script, model.parent)
-    assert stat.S_IMODE(model.stat().st_mode) == 0o777
+    assert stat.S_IMODE(model.stat().st_mode) == expected_mode
 
 
 @pytest.mark.parametrize("mode", ["rb", "r+b"])

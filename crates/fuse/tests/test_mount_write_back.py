@@ -70,6 +70,21 @@ def test_synced_writes_do_not_depend_on_the_mount(mount, path, file, end_writes)
             assert file.read().data == data
 
 
+@pytest.mark.parametrize(
+    ("open_flag", "write_flag"),
+    [(os.O_SYNC, 0), (os.O_DSYNC, 0), (0, os.RWF_SYNC), (0, os.RWF_DSYNC)],
+)
+def test_synchronous_writes_are_not_buffered(path, file, open_flag, write_flag):
+    with open(os.open(path, os.O_WRONLY | open_flag), "wb", buffering=0) as stream:
+        data = write_lines(stream, 20)
+        for offset in range(20):
+            os.pwritev(stream.fileno(), [b"x"], offset, write_flag)
+    version, content = file.read()
+    assert content == b"x" * 20 + data[20:]
+    for age in range(21):
+        assert file.read(version=version - age).data.count(b"x") == 20 - age
+
+
 OBSERVERS = {
     "read": lambda file, _: file.read().data,
     "stat": lambda file, _: file.read(version=file.stat().version).data,

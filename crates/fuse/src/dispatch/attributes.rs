@@ -109,9 +109,10 @@ impl Dispatcher {
         let modified = changes.mtime.filter(|_| changes.size.is_none());
         let times = TimeChanges { accessed: changes.atime, modified };
         let sets_mode_or_times = mode.is_some() || times != TimeChanges::default();
-        // A request without any change is `chown(-1, -1)`, or precedes an allocation or a copy.
-        let clears_privileges =
-            changes.uid.or(changes.gid).is_some() || !sets_mode_or_times && changes.size.is_none();
+        // A request without any change may be `chown(-1, -1)`, which the kernel permits to every user.
+        let is_empty = !sets_mode_or_times && changes.size.is_none();
+        let clears_privileges = changes.uid.or(changes.gid).is_some()
+            || is_empty && user_id.is_none_or(|id| [0, old_owner.user_id].contains(&id));
         let mut latest_status = None;
         if clears_privileges || sets_mode_or_times {
             let changes = AttributeChanges { mode, owner, clears_privileges, ..Default::default() };

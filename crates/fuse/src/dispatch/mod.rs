@@ -516,6 +516,8 @@ impl AsyncFilesystem for Dispatcher {
             offset,
             data: Bytes::from_owner(data),
             is_append,
+            // `O_SYNC`, `RWF_DSYNC` and `RWF_SYNC` also set this bit.
+            is_synchronous: flags.0 & libc::O_DSYNC != 0,
             cached_size: self.files.find_cached_size(open_file.file.key(), number)?,
         };
         let writer = open_file.get_writer().ok_or(Errno::EBADF)?;
@@ -541,6 +543,7 @@ impl AsyncFilesystem for Dispatcher {
         }
         let (open_file, end) = (self.files.opens.get_item(handle)?, offset.saturating_add(length));
         open_file.get_writer().ok_or(Errno::EBADF)?.release_delegation().await?;
+        self.namespace.clear_privileges(context.uid(), number).await?;
         self.files
             .extend_file(&self.locks.bind_change(context.uid(), &open_file.file), end)
             .await?;
@@ -587,6 +590,7 @@ impl AsyncFilesystem for Dispatcher {
         let copy = async {
             self.check_change(context)?;
             target.get_writer().ok_or(Errno::EBADF)?.release_delegation().await?;
+            self.namespace.clear_privileges(context.uid(), target_number).await?;
             self.files.copy_range(context.pid(), &source, range, &bound_target, target_offset).await
         };
         let byte_count = copy.await.inspect_err(|&error| {

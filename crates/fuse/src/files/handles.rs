@@ -267,6 +267,18 @@ impl Files {
         target: &File,
         offset: u64,
     ) -> Result<u64> {
+        let mut version = PendingVersion::new(target, TransactionMode::Write);
+        // The pin of a cached version is deferred, so that version may have expired.
+        if let Access::Snapshot(pinned) = &source.access
+            && let Some(data) = pinned.use_version().find_cached_range(range)
+        {
+            let byte_count = data.len() as u64;
+            if byte_count > 0 {
+                version.add_part(offset, data).await?;
+                version.commit().await?;
+            }
+            return Ok(byte_count);
+        }
         let snapshot = source.file.pin(source.use_selector()).await.map_err(convert_error)?;
         self.refresh_process(source, snapshot.size()).await;
         // The kernel ends `range` at its last known size, which may be that of an earlier version.
@@ -281,7 +293,6 @@ impl Files {
             _ => convert_attempt_error(error),
         };
         let mut chunks = snapshot.scan(range.start, range.len());
-        let mut version = PendingVersion::new(target, TransactionMode::Write);
         let mut byte_count = 0;
         while let Some(chunk) = chunks.try_next().await.map_err(convert_source_error)? {
             let chunk_offset = offset + byte_count;

@@ -52,7 +52,7 @@ impl PinnedVersion {
         if let Some(status) = reported
             && let Some(content) = find_content(file.key(), status.version, status.size)
         {
-            // Only a copy, or the successor of a killed mount, needs the pin.
+            // Only the successor of a killed mount needs the pin.
             let snapshot = file.attach_snapshot(status.version, status.size);
             let prefetcher = Prefetcher::new(snapshot.clone(), Some(content));
             let pin = Environment::from_current_runtime().spawn(async move {

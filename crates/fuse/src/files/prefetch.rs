@@ -55,19 +55,24 @@ impl Prefetcher {
         Self { snapshot, content, state: Arc::default() }
     }
 
+    /// Returns `range` up to the end of the version, if that was in memory at the open.
+    pub(crate) fn find_cached_range(&self, range: ByteRange) -> Option<Bytes> {
+        let clamp_offset = |offset: u64| offset.min(self.snapshot.size()) as usize;
+        Some(self.content.as_ref()?.slice(clamp_offset(range.start)..clamp_offset(range.end)))
+    }
+
     pub(crate) async fn read_range(&self, offset: u64, length: u64) -> Result<Bytes> {
         let size = self.snapshot.size();
         let range = ByteRange::new(offset.min(size), size.min(offset + length));
         if range.is_empty() {
             return Ok(Bytes::new());
         }
-        if self.content.is_some() || size <= MAX_SMALL_FILE_BYTES {
-            let content = match self.content.clone() {
-                Some(content) => Ok(content),
-                None => read_shared_range(&self.snapshot, ByteRange::new(0, size)).await,
-            };
+        if let Some(data) = self.find_cached_range(range) {
+            return Ok(data);
+        }
+        if size <= MAX_SMALL_FILE_BYTES {
             // Corruption elsewhere in the file must not fail this read.
-            match content {
+            match read_shared_range(&self.snapshot, ByteRange::new(0, size)).await {
                 Err(error) if error.kind == ErrorKind::Corruption => {}
                 content => {
                     return Ok(content

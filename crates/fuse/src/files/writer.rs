@@ -48,6 +48,8 @@ pub(crate) struct WritePart {
     pub(crate) offset: u64,
     pub(crate) data: Bytes,
     pub(crate) is_append: bool,
+    /// Whether the call must be durable when it returns. The kernel sends no `fsync` after direct I/O.
+    pub(crate) is_synchronous: bool,
     /// The size that the kernel has of the file.
     pub(crate) cached_size: u64,
 }
@@ -351,7 +353,8 @@ impl Writer {
         }
         let file = self.saved.observe_commits(file, part.request_id, &call);
         let buffered = self.get_buffered_file(&file).filter(|_| {
-            range.len() <= MAX_BUFFERED_CALL_BYTES
+            !part.is_synchronous
+                && range.len() <= MAX_BUFFERED_CALL_BYTES
                 && !matches!(mode, TransactionMode::WriteIfUnchangedSince(_))
         });
         if buffered.is_none() {
