@@ -85,7 +85,7 @@ class BulkOperations(AbstractFileSystem):
         merged_directories: set[str] = set()
         only_source = self._strip_protocol(path1) if paths.is_single_path(path1) else None
         while pending:
-            transfer = source, target, is_directory, depth = pending.pop()
+            transfer = source, target, is_directory, depth, _ = pending.pop()
             if source == target and (source == only_source or not paths.is_single_path(path2)):
                 continue
             can_merge = is_directory and source != target
@@ -96,6 +96,11 @@ class BulkOperations(AbstractFileSystem):
             else:
                 pairs[source, target] = None
         paths.reject_conflicts(pairs, is_one_file_system=True)
+        for source, target in pairs:
+            if self._is_link_to(source, target):
+                raise piecelog.InvalidArgumentError(
+                    f"source {source!r} is a symbolic link to its target {target!r}"
+                )
         for source, target in pairs:
             self.client.rename(source, target, replace=True)
         for directory in sorted(merged_directories, reverse=True):
@@ -126,6 +131,17 @@ class BulkOperations(AbstractFileSystem):
     def _has_entry(self, path: str) -> bool:
         """Unlike `exists`, return true for a link whose target is missing."""
         return self.exists(path) or self._find_entry_kind(path) is not None
+
+    def _is_link_to(self, path: str, file_path: str) -> bool:
+        if self._find_entry_kind(path) == "link" and self._find_entry_kind(file_path) == "file":
+            with suppress(
+                FileNotFoundError,
+                IsADirectoryError,
+                NotADirectoryError,
+                piecelog.InvalidArgumentError,
+            ):
+                return self.client.open(path).id == self.client.open(file_path).id
+        return False
 
     def _reject_transaction(self, method_name: str) -> None:
         if self._intrans:

@@ -19,6 +19,9 @@ from fsspec.utils import other_paths, stringify_path
 
 import piecelog
 
+# Ends a recursive copy of a cycle, whose number of paths can grow exponentially with their depth.
+MAX_NESTED_LINK_COUNT = 8
+
 
 class Transfer(NamedTuple):
     """A file or directory to copy or move."""
@@ -28,6 +31,8 @@ class Transfer(NamedTuple):
     is_directory: bool
     maxdepth: int | None
     """The number of levels below a directory that are included. `None` includes all."""
+    link_count: int = 0
+    """The number of symbolic links to directories that the recursion has followed to `source`."""
 
 
 def is_single_path(argument: Any) -> bool:
@@ -159,6 +164,7 @@ def list_children(fs: AbstractFileSystem, directory: Transfer) -> list[Transfer]
             posixpath.join(directory.target, posixpath.basename(info["name"])),
             info["type"] == "directory" or (info["type"] == "other" and fs.isdir(info["name"])),
             reduce_depth(directory.maxdepth),
+            directory.link_count + bool(info.get("islink")),
         )
         for info in ([] if directory.maxdepth == 0 else fs.ls(directory.source, detail=True))
     ]
@@ -181,6 +187,11 @@ def plan_copy(
         if includes_directories or not transfer.is_directory:
             is_directory_by_pair[transfer.source, transfer.target] = transfer.is_directory
         if recursive and transfer.is_directory:
+            if transfer.link_count > MAX_NESTED_LINK_COUNT:
+                raise piecelog.InvalidArgumentError(
+                    f"source {transfer.source!r} leads through more than {MAX_NESTED_LINK_COUNT} "
+                    "symbolic links, which may form a cycle"
+                )
             pending += reversed(list_children(source_fs, transfer))
     source_paths = [source for source, _ in is_directory_by_pair]
     target_paths = [target for _, target in is_directory_by_pair]

@@ -69,3 +69,28 @@ def test_cli_shows_links_and_removes_none_of_their_targets(cluster, client, tree
     run_cli("rm", "--recursive", f"{tree}/latest")
     run_cli("rm", "--recursive", f"{tree}/run")
     assert client.stat(f"{tree}/06/mean").size == 4
+
+
+def test_move_of_a_link_does_not_replace_its_own_file(cluster, fs, tree):
+    source, target = f"{tree}/file", f"{tree}/06/mean"
+    with pytest.raises(piecelog.InvalidArgumentError, match="link to its target"):
+        fs.mv(source, target)
+    with pytest.raises(subprocess.CalledProcessError):
+        cluster.run_command("mv", "--replace", source, target)
+    assert fs.cat(target) == b"mean"
+    fs.pipe({f"{tree}/first": b"1", f"{tree}/second": b"2"})
+    fs.mv(source, f"{tree}/first")
+    cluster.run_command("mv", "--replace", f"{tree}/first", f"{tree}/second")
+    cluster.run_command("mv", "--replace", f"{tree}/dangling", f"{tree}/first")
+    assert fs.cat(f"{tree}/second") == b"mean"
+
+
+def test_recursive_copy_of_a_cycle_fails_before_its_first_change(fs, directory, tmp_path):
+    for name in ("first", "second"):
+        fs.client.create_symbolic_link(".", f"{directory}/{name}")
+        (tmp_path / name).symlink_to(".")
+    with pytest.raises(piecelog.InvalidArgumentError, match="cycle"):
+        fs.get(directory, str(tmp_path / "copy"), recursive=True)
+    with pytest.raises(piecelog.InvalidArgumentError, match="cycle"):
+        fs.put(str(tmp_path), f"{directory}/copy", recursive=True)
+    assert not (tmp_path / "copy").exists() and not fs.exists(f"{directory}/copy")

@@ -3,7 +3,7 @@
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use futures::TryStreamExt;
-use piecelog_client::{Client, DirectoryEntry, EntryKind};
+use piecelog_client::{Client, DirectoryEntry, EntryKind, ErrorKind};
 use piecelog_proto::path::StorePath;
 use serde_json::json;
 
@@ -117,8 +117,26 @@ pub struct MoveCommand {
 impl MoveCommand {
     pub async fn run(self, client: &Client, options: &GlobalOptions) -> Result<()> {
         let target = resolve_target(&self.source, &self.target);
+        ensure!(
+            !(self.replace && is_link_to(client, &self.source, &target).await?),
+            "source {:?} is a symbolic link to its target {target:?}",
+            self.source
+        );
         client.rename(&self.source, &target, self.replace).await?;
         options.print_change(&json!({ "source": self.source, "target": target }), "");
         Ok(())
     }
+}
+
+/// Returns whether `path` is a symbolic link to the file whose own name is `file_path`.
+async fn is_link_to(client: &Client, path: &str, file_path: &str) -> Result<bool> {
+    let compare_files = async {
+        Ok(matches!(client.get_entry_kind(path).await?, EntryKind::SymbolicLink { .. })
+            && matches!(client.lookup(path).await?, kind @ EntryKind::File(_)
+                if kind == client.get_entry_kind(file_path).await?))
+    };
+    compare_files.await.or_else(|error: piecelog_client::Error| match error.kind {
+        ErrorKind::NotFound | ErrorKind::NotADirectory | ErrorKind::InvalidArgument => Ok(false),
+        _ => Err(error.into()),
+    })
 }
