@@ -18,7 +18,7 @@ updates a second.
 
 ## Figures
 
-`docs/scale.md` has the traffic of 30 to 1,000 nodes. The start is quadratic in total, once, because
+`journal/measurements/earlier-large-clusters.md` has the traffic of 30 to 1,000 nodes. The start is quadratic in total, once, because
 every node must learn the whole map. So must every client: 12,000 of them fetch 2 GB from a cluster
 of 1,000 nodes. Partial maps for clients would remove that, and have not been built.
 

@@ -1,6 +1,6 @@
 # Overload and fairness
 
-`docs/performance.md` has the method and the current figures. All runs here used 16 cores of a VM whose
+`journal/measurements/earlier-performance.md` has the method and the figures. All runs here used 16 cores of a VM whose
 other cores were compiling. A figure without a range is from one run.
 
 ## Problem

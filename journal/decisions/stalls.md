@@ -65,7 +65,7 @@ of which 0.1.0 has too. Unless stated, runs used 20 cores of a busy machine.
 That VM's CPUs waited 210 to 273 s for the host in each whole run of 90 s. Its cases without a fault, which
 come first, took 139, 579 and 318 ms (0.1.0: 42, 226 and 79). Right after the worst of them, a killed storage
 node gave 1,753 ms and a paused one 102 ms; the other two runs had at most 84 ms. We blame the host, but have
-no trace of those runs, nor of the 109 ms in `docs/performance.md`.
+no trace of those runs, nor of the 109 ms in `journal/measurements/earlier-performance.md`.
 
 ## A saturated CPU
 

@@ -9,7 +9,7 @@ the disk and the software had to get cheaper.
 Unless stated, figures are single runs of 3 to 6 s of `scripts/run_benchmarks.py` on 20 cores of an idle
 32-core AMD EPYC VM, with the variants behind environment variables in one binary. Repeated runs differ by
 about 5% in rate and 15% in p99, and machines by more, so compare only within a row.
-`docs/performance.md` has the alternating runs of all changes together.
+`journal/measurements/earlier-performance.md` has the alternating runs of all changes together.
 
 ## Roofline
 

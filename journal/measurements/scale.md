@@ -1,6 +1,6 @@
 # Scaling to 12,000 clients
 
-Runs 1 to 9 had 3 log, 20 storage and 80 client VMs, as `docs/scale.md` describes them.
+Runs 1 to 9 had 3 log, 20 storage and 80 client VMs, as `journal/measurements/earlier-large-clusters.md` describes them.
 Every figure is from one run. Runs 1 to 3, the throughput
 series, the dense file and the 300 and 1,000 nodes used a build from just before "Relay commits
 through storage nodes in large clusters". The change column gives the later builds.
@@ -99,7 +99,7 @@ script stopped each cluster before its records were collected.
 
 ## The full-size run
 
-`docs/performance.md` has the method and results. It took 580 core-hours, 225 of them for the start of
+`journal/measurements/earlier-performance.md` has the method and results. It took 580 core-hours, 225 of them for the start of
 the VMs. Before it, set the clocks (they were up to 100 ms apart, and drifted by -23 to 10 ms) and measure
 the floor while nothing else runs. Each client stored its record with `piecelog put`, and `bench merge`
 needed 7.5 minutes for the 1.6 GB on one log machine.
