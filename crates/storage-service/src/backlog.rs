@@ -15,7 +15,7 @@ use tokio::sync::Notify;
 use super::node::StorageNode;
 use super::piece_repair::Part;
 use super::reclamation::query_piece_states;
-use super::remote_decoding::fetch_rebuilt_shards;
+use super::remote_decoding::{DecoderFailures, fetch_rebuilt_shards};
 use super::repair::{Deferral, repair_pieces};
 
 /// Unless the map changes, this limits the retries of deferred pieces to 100 a second.
@@ -33,6 +33,7 @@ pub struct Backlog {
     /// The pieces that need a holder that did not answer. They delay no other piece.
     deferred_pieces: Mutex<BTreeMap<PieceId, Deferral>>,
     piece_deferred: Notify,
+    decoder_failures: DecoderFailures,
 }
 
 impl Backlog {
@@ -51,6 +52,7 @@ impl Backlog {
             claim_released: Notify::new(),
             deferred_pieces: Mutex::default(),
             piece_deferred: Notify::new(),
+            decoder_failures: DecoderFailures::default(),
         }
     }
 
@@ -96,7 +98,8 @@ impl Backlog {
         first_source: NodeId,
         mut pieces: Vec<PieceId>,
     ) -> Result<Vec<(PieceId, Deferral)>, RpcError> {
-        fetch_rebuilt_shards(&self.node, self.origin, self.storage_group, &pieces).await?;
+        let Self { node, origin, storage_group, decoder_failures, .. } = self;
+        fetch_rebuilt_shards(node, *origin, *storage_group, &pieces, decoder_failures).await?;
         self.retain_missing_pieces(&mut pieces).await;
         match pieces.is_empty() {
             true => Ok(Vec::new()),

@@ -28,6 +28,30 @@ use super::transfer::{call_for_parts, pack_part};
 /// A member gets this many requests of a batch on average, so that a busy one can take fewer.
 const REQUESTS_PER_MEMBER: f64 = 3.0;
 const MIN_RETRY_INTERVAL: Duration = Duration::from_secs(1);
+/// A request can delay its batch until its timeout, so other decoders are preferred for this long.
+const FAILURE_PENALTY: Duration = Duration::from_secs(60);
+
+/// When each decoder has failed a request of one backlog, unless it has answered one since.
+#[derive(Default)]
+pub struct DecoderFailures(Mutex<BTreeMap<NodeId, Instant>>);
+
+impl DecoderFailures {
+    fn record_result(&self, decoder: NodeId, is_success: bool) {
+        match is_success {
+            true => self.0.lock().remove(&decoder),
+            false => self.0.lock().insert(decoder, Instant::now()),
+        };
+    }
+
+    /// Returns those of `decoders` without a recent failure, or all if each has one.
+    fn select_decoders(&self, decoders: &[NodeId]) -> Vec<NodeId> {
+        let times = self.0.lock();
+        let is_preferred =
+            |id: &NodeId| times.get(id).is_none_or(|time| time.elapsed() >= FAILURE_PENALTY);
+        let preferred = Vec::from_iter(decoders.iter().copied().filter(is_preferred));
+        if preferred.is_empty() { decoders.to_vec() } else { preferred }
+    }
+}
 
 /// Stores the node's shard of those `pieces` that other members can decode. It does nothing unless a
 /// change is incomplete, and no other holder of the node's slot is up.
@@ -36,6 +60,7 @@ pub async fn fetch_rebuilt_shards(
     origin: StorageGroupId,
     storage_group: StorageGroupId,
     pieces: &[PieceId],
+    failures: &DecoderFailures,
 ) -> Result<(), RpcError> {
     let map = node.cluster_router.get_map();
     let Some(group) = map.storage_groups.get(&storage_group) else { return Ok(()) };
@@ -49,7 +74,6 @@ pub async fn fetch_rebuilt_shards(
     if decoders.is_empty() || group.list_slot_holders(slot.into()).iter().any(is_source) {
         return Ok(());
     }
-    let shares = compute_shares(&map, &decoders);
     let queue = Mutex::new(VecDeque::from_iter(pieces.iter().copied()));
     let take_pieces = |share: f64| {
         let max_count = (share * pieces.len() as f64 / REQUESTS_PER_MEMBER).ceil() as usize;
@@ -58,6 +82,7 @@ pub async fn fetch_rebuilt_shards(
         (piece_count > 0).then(|| Vec::from_iter(queue.drain(..piece_count)))
     };
     let (epoch, urgency) = (group.current.epoch, Urgency::from_group(&map, group, node.id));
+    // Returns false after an error other than `Overloaded`.
     let run_decoder = async |(decoder, share)| {
         while let Some(pieces) = take_pieces(share) {
             let (request, start_time) =
@@ -65,12 +90,13 @@ pub async fn fetch_rebuilt_shards(
             let result = call_for_parts(node, decoder, origin, &request, &request.pieces).await;
             let answer_count = result.as_ref().map_or(0, |transfer| transfer.results.len());
             queue.lock().extend(&request.pieces[answer_count..]);
+            failures.record_result(decoder, answer_count > 0);
             // Decoding here would take four times the rate, while more urgent work is waiting.
             if matches!(result, Err(RpcError::Overloaded)) {
                 sleep_until(start_time + MIN_RETRY_INTERVAL).await;
-                continue;
+                break;
             }
-            let Some(transfer) = result.ok().filter(|_| answer_count > 0) else { break };
+            let Some(transfer) = result.ok().filter(|_| answer_count > 0) else { return Ok(false) };
             let shards = transfer.results.into_iter().flatten().flatten();
             let puts = Vec::from_iter(shards.map(|shard| {
                 assert_eq!(Part::from(shard.shard), target, "a node stores only its own slot (I8)");
@@ -83,9 +109,18 @@ pub async fn fetch_rebuilt_shards(
             }
             node.repaired_bytes.fetch_add(transfer.byte_count as u64, Relaxed);
         }
-        Ok(())
+        Ok::<_, RpcError>(true)
     };
-    try_join_all(Vec::from_iter(decoders.into_iter().zip(shares).map(run_decoder))).await.map(drop)
+    // An overloaded decoder can return its pieces to the queue after the others have finished.
+    while !queue.lock().is_empty() {
+        let selection = failures.select_decoders(&decoders);
+        let shares = compute_shares(&map, &selection);
+        let runs = Vec::from_iter(selection.into_iter().zip(shares).map(run_decoder));
+        if try_join_all(runs).await?.contains(&false) {
+            break;
+        }
+    }
+    Ok(())
 }
 
 /// Divides a batch in inverse proportion to the number of changing groups that each decoder serves.

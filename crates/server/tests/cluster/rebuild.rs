@@ -17,6 +17,7 @@ use piecelog_proto::membership::NodeChange;
 use piecelog_proto::storage::GetStorageStatus;
 use tokio::time::{Instant, sleep};
 
+use crate::client::run_split_cluster;
 use crate::fixture::{TestCluster, change_node, create_spec, run_unstarted, wait_until_resolved};
 
 /// The nodes before this one have only the log role, and the others only the storage role.
@@ -155,6 +156,48 @@ fn groups_that_have_lost_two_members_are_rebuilt_first() {
         println!("two lost members: {two_lost:?}; one: {one_lost:?}");
         // Each of these groups has twice as much to rebuild.
         assert!(two_lost < one_lost, "{two_lost:?} and {one_lost:?}");
+    });
+}
+
+#[test]
+fn a_decoder_with_a_repair_backlog_of_its_own_does_not_stop_a_rebuild() {
+    run_split_cluster(9, async |cluster, client, _| {
+        let append_pieces = async |cluster: &TestCluster, length, count| {
+            let append = async |_| {
+                let file = cluster.connect_client().await.open("/grid").await.unwrap();
+                for _ in 0..count {
+                    file.append(vec![7; length].into()).await.unwrap();
+                }
+            };
+            stream::iter(0..60).for_each_concurrent(30, append).await;
+            sleep(Duration::from_secs(5)).await;
+        };
+        let busy_index = FIRST_STORAGE_INDEX + 1;
+        let busy_node = cluster.get_node_id(busy_index);
+        append_pieces(cluster, PIECE_BYTES, 4).await;
+        let image = cluster.machines[busy_index].disk().copy_files();
+        append_pieces(cluster, client.options().min_coded_bytes - 1, 20).await;
+        cluster.shut_down_node(busy_index).await;
+        cluster.machines[busy_index].disk().restore_files(image);
+        cluster.configs.nodes[busy_index].limits.repair_rate = Some(ByteSize::kib(64));
+        cluster.start_nodes([busy_index]).await;
+        sleep(Duration::from_secs(5)).await;
+
+        let old_map = cluster.get_map();
+        let node = lose_nodes(cluster, client, &[FIRST_STORAGE_INDEX]).await[0];
+        let groups = old_map.storage_groups.iter().filter(|(_, group)| {
+            let members = &group.current.members;
+            group.scheme.is_coded() && members.contains(&node) && members.contains(&busy_node)
+        });
+        let (ids, start_time) = (Vec::from_iter(groups.map(|(id, _)| id)), Instant::now());
+        assert!(!ids.is_empty());
+        let is_rebuilt = |map: &ClusterMap| {
+            ids.iter().all(|id| !map.storage_groups[id].list_holders().contains(&node))
+        };
+        cluster.wait_for_map(is_rebuilt).await;
+        assert!(start_time.elapsed() < Duration::from_secs(25), "{:?}", start_time.elapsed());
+        let status = client.router().call_member(busy_node, &GetStorageStatus {}, CALL_TIMEOUT);
+        assert!(status.await.unwrap().repair_backlog_count > 0);
     });
 }
 
