@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use piecelog_client::{Bytes, File};
-use piecelog_sim_platform::{DiskFaults, Machine};
+use piecelog_sim_platform::{DirectoryFault, DiskFaults, Machine};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::client::{LOG_NODE_COUNT, run_split_cluster};
@@ -129,6 +129,21 @@ fn uploads_beyond_the_hedge_budget_become_copies_if_two_of_six_members_never_ans
             timeout(max_duration, writes).await.unwrap();
         }
     });
+}
+
+#[test]
+fn hung_disks_on_a_third_of_the_nodes_delay_no_write_once_they_are_detected() {
+    for storage_node_count in [6, 12] {
+        run_split_cluster(storage_node_count, async |cluster, _, _| {
+            let (files, _) = start_clients(cluster).await;
+            for machine in &cluster.machines[LOG_NODE_COUNT..][..storage_node_count / 3] {
+                machine.disk().set_directory_fault(Some(("/".into(), DirectoryFault::HungWrites)));
+            }
+            run_load(cluster, &files, Duration::from_secs(15)).await;
+            let degraded = run_load(cluster, &files, Duration::from_secs(15)).await;
+            assert!(degraded.max_duration < MAX_WRITE_DURATION, "{:?}", degraded.max_duration);
+        });
+    }
 }
 
 #[test]

@@ -180,6 +180,10 @@ pub(super) fn select_queue(
     };
     match selection {
         Some((index, queue)) if !queue.is_full(now) => Ok(index),
+        // `Overloaded` would make clients wait for a disk that hangs, instead of avoiding the node.
+        Some((_, queue)) if has_failed(queue) => {
+            Err(RpcError::Refused("every disk of the storage node has failed".into()))
+        }
         None if !queues.iter().any(will_have_space) => Err(format_error!(
             NoSpace,
             "no disk of the storage node has space for {stored_bytes} bytes"
