@@ -50,7 +50,8 @@ pub struct StoreStatistics {
     pub piece_bytes: u64,
     /// The space of all files, including dead space that is kept for reuse.
     pub used_bytes: u64,
-    /// The space left for puts, including the dead space of volumes.
+    /// The space left for puts, including the dead space of volumes. Its share of `capacity_bytes`
+    /// is at most the unused share of `max_piece_count`.
     pub free_bytes: u64,
     /// The space that pieces could occupy on the disks that have not failed.
     pub capacity_bytes: u64,
@@ -463,6 +464,11 @@ impl PieceStore {
             if disk.health.has_failed() { 0 } else { total_bytes }
         });
         let catalog = self.catalog.lock();
+        // A node whose index is full must count as full, for `status`, clients and the balance.
+        let max_piece_count = disks.first().map_or(u64::MAX, |disk| disk.options.max_piece_count);
+        let index_bytes = u128::from(capacity_bytes) * u128::from(catalog.piece_count)
+            / u128::from(max_piece_count);
+        let free_bytes = u64::min(free_bytes, capacity_bytes.saturating_sub(index_bytes as u64));
         StoreStatistics {
             capacity_bytes,
             piece_count: catalog.piece_count,

@@ -373,7 +373,7 @@ impl Upload<'_> {
             ),
             (node_count, _) => format_error!(
                 NoSpace,
-                "no storage group has space for a piece of {length} bytes: the disks of \
+                "no storage group has space for a piece of {length} bytes: the disks or indexes of \
                  {node_count} nodes are full"
             ),
         }

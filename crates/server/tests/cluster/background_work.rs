@@ -11,6 +11,7 @@ use piecelog_proto::storage::GetStorageStatus;
 use piecelog_proto::{GroupId, Request};
 use tokio::time::{Instant, sleep};
 
+use crate::client::{LOG_NODE_COUNT, run_split_cluster};
 use crate::fixture::{TestCluster, run_cluster, wait_until_resolved};
 
 const NODE_COUNT: usize = 3;
@@ -124,6 +125,78 @@ fn a_restart_lists_only_the_ranges_that_differ() {
             assert!(listing_count <= max_listing_count, "{listing_count} listings");
         }
     });
+}
+
+async fn count_pieces(cluster: &TestCluster, client: &Client, index: usize) -> u64 {
+    call_node(cluster, client, index, GetStorageStatus {}).await.piece_count
+}
+
+/// The partition changes no epoch, and outlasts the retries of the announcements.
+#[test]
+fn a_member_that_missed_announcements_repairs_their_pieces_after_the_partition() {
+    for storage_node_count in [3, 6] {
+        run_split_cluster(storage_node_count, async |cluster, client, file| {
+            let (network, version) = (&cluster.simulation.network, cluster.get_map().version);
+            let (isolated, peers) = cluster.machines[LOG_NODE_COUNT..].split_first().unwrap();
+            let set_blocked = |is_blocked| {
+                for sender in peers.iter().map(|peer| peer.host()).chain(["client"]) {
+                    network.set_link_blocked(sender, isolated.host(), is_blocked);
+                }
+            };
+            set_blocked(true);
+            for index in 1..=20 {
+                file.write(index << 20, vec![1; 40_000].into()).await.unwrap();
+            }
+            sleep(Duration::from_secs(40)).await;
+            network.reset_connections(isolated.host());
+            set_blocked(false);
+            sleep(Duration::from_secs(10)).await;
+            let report = piecelog_admin::verify_path(client, "/grid", drop).await.unwrap();
+            assert!(report.is_success() && report.pending_piece_count == 0, "{report}");
+            assert!(
+                call_node(cluster, client, LOG_NODE_COUNT, GetStorageStatus {})
+                    .await
+                    .repaired_bytes
+                    > 0
+            );
+            assert_eq!(cluster.get_map().version, version);
+        });
+    }
+}
+
+#[test]
+fn deaths_are_noticed_although_their_leader_fails_before_a_node_has_heard_of_them() {
+    for failed_index in 0..LOG_NODE_COUNT {
+        run_split_cluster(NODE_COUNT, async |cluster, client, _| {
+            write_pieces(client, "/file", 20).await;
+            sleep(SETTLING_TIME).await;
+            let set_blocked = |cluster: &TestCluster, is_blocked| {
+                let (network, hosts) = (&cluster.simulation.network, &cluster.machines);
+                for sender in &hosts[..LOG_NODE_COUNT] {
+                    network.set_link_blocked(
+                        sender.host(),
+                        hosts[LOG_NODE_COUNT].host(),
+                        is_blocked,
+                    );
+                }
+            };
+            let count = count_pieces(cluster, client, LOG_NODE_COUNT).await;
+            set_blocked(cluster, true);
+            client.remove("/file").await.unwrap();
+            wait_until_resolved(async || {
+                let other_count = count_pieces(cluster, client, LOG_NODE_COUNT + 1).await;
+                (other_count > count - 20)
+                    .then(|| format!("{other_count} of {count} pieces remain"))
+            })
+            .await;
+            assert_eq!(count_pieces(cluster, client, LOG_NODE_COUNT).await, count);
+            cluster.cut_power(failed_index);
+            cluster.start_nodes([failed_index]).await;
+            set_blocked(cluster, false);
+            sleep(Duration::from_secs(45)).await;
+            assert_eq!(count_pieces(cluster, client, LOG_NODE_COUNT).await, count - 20);
+        });
+    }
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! Puts, reads and listings on a healthy disk.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::future::join_all;
 use piecelog_proto::checksum::{CHUNK_BYTES, compute_checksum, verify_chunks};
@@ -94,7 +95,11 @@ fn a_full_index_refuses_uploads_before_repair() {
     let mut setup = Setup::default();
     setup.options.max_piece_count = 8;
     setup.run(1, async |mut fixture| {
-        assert_eq!(fixture.put_pieces(0..8).await, []);
+        assert_eq!(fixture.put_pieces(0..6).await, []);
+        let statistics = fixture.store.get_statistics();
+        assert_eq!(statistics.free_bytes, statistics.capacity_bytes.div_ceil(4));
+        assert_eq!(fixture.put_pieces(6..8).await, []);
+        assert_eq!(fixture.store.get_statistics().free_bytes, 0);
         assert_eq!(get_error_kind(fixture.put_piece(build_piece(8)).await), ErrorKind::NoSpace);
         assert_eq!(fixture.put_piece(build_piece(0)).await, Ok(()));
         for number in 8..11 {
@@ -145,6 +150,49 @@ fn a_known_id_accepts_only_the_same_content() {
             fixture.restart_process().await;
         }
     });
+}
+
+/// Uploads and repair puts have different writers, and those of one cause share a batch.
+#[test]
+fn concurrent_puts_of_one_id_store_one_content() {
+    for (seed, setup) in
+        (0..).zip([Setup::list_formats(), Setup::list_formats()].into_iter().flatten())
+    {
+        setup.run(seed, async |mut fixture| {
+            let (random, mut puts) = (fixture.simulation.random.clone(), Vec::new());
+            for number in 0..60 {
+                for _ in 0..6 {
+                    let length = random.choose_value(&[100, 5000, 9000]);
+                    let cause = random.choose_value(&[PutCause::Upload, PutCause::Repair]);
+                    let (piece, (sender, receiver)) =
+                        (build_piece_with_length(number, length), oneshot::channel());
+                    fixture
+                        .store
+                        .submit_put(piece.clone(), cause, |result| drop(sender.send(result)));
+                    puts.push((number, piece, receiver));
+                }
+                if number % 4 == 0 {
+                    sleep(Duration::from_millis(random.sample_range(0..20))).await;
+                }
+            }
+            for (number, piece, receiver) in puts {
+                match receiver.await.unwrap() {
+                    Ok(()) => {
+                        assert!(*fixture.expected.entry(number).or_insert(piece.clone()) == piece)
+                    }
+                    result => assert_eq!(get_error_kind(result), ErrorKind::InvalidArgument),
+                }
+            }
+            assert_eq!(
+                (fixture.expected.len(), fixture.store.get_statistics().piece_count),
+                (60, 60)
+            );
+            fixture.verify_pieces().await;
+            fixture.machine.cut_power();
+            fixture.restart_process().await;
+            fixture.verify_pieces().await;
+        });
+    }
 }
 
 #[test]
