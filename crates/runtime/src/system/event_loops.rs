@@ -8,29 +8,37 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use rustix::time::{ClockId, clock_gettime};
 use tokio::runtime::{Builder, Handle};
 
 /// Eight loops decrypt over 10 GB/s. Each takes a thread and several descriptors.
 const MAX_REQUEST_LOOP_COUNT: usize = 8;
-/// A loop measures its CPU time over at least this long.
-const SAMPLE_INTERVAL: Duration = Duration::from_millis(10);
+/// A loop measures its busy time over at least this long. Shorter samples would mistake bursts for
+/// saturation, and each change moves connections (`journal/decisions/event-loops.md`).
+const SAMPLE_INTERVAL: Duration = Duration::from_millis(50);
 /// A sample above this utilization doubles the number of active loops.
-const MAX_UTILIZATION: f64 = 0.8;
+const MAX_UTILIZATION: f64 = 0.97;
 /// After this long without such a sample, the number falls to what [`TARGET_UTILIZATION`] needs.
 const SHRINK_INTERVAL: Duration = Duration::from_secs(2);
-const TARGET_UTILIZATION: f64 = 0.55;
+const TARGET_UTILIZATION: f64 = 0.85;
 
 thread_local! {
     /// Set on the threads of event loops, which share the blocking threads of the pool.
     static POOL: OnceLock<Handle> = const { OnceLock::new() };
-    /// The wall time and the CPU time at the start of a request loop's sample.
-    static SAMPLE_START: Cell<Option<(Instant, Duration)>> = const { Cell::new(None) };
+    /// Set on request loops: when the current sample began, and how long the loop has waited since.
+    static SAMPLE: Cell<Option<(Instant, Duration)>> = const { Cell::new(None) };
+    static PARK_TIME: Cell<Option<Instant>> = const { Cell::new(None) };
 }
 
 /// Returns the runtime whose threads run the blocking calls of the current task.
 pub(super) fn get_blocking_runtime() -> Handle {
     POOL.with(|pool| pool.get().cloned()).unwrap_or_else(Handle::current)
+}
+
+/// All other time is busy, also while the thread has no core, because requests then wait too.
+fn record_idle_time() {
+    if let (Some((start_time, idle_time)), Some(park_time)) = (SAMPLE.get(), PARK_TIME.take()) {
+        SAMPLE.set(Some((start_time, idle_time + park_time.elapsed())));
+    }
 }
 
 pub(super) struct EventLoops {
@@ -45,14 +53,18 @@ impl EventLoops {
     pub(super) fn start(thread_count: usize, pool: &Handle) -> io::Result<Self> {
         let request_loop_count = thread_count.min(MAX_REQUEST_LOOP_COUNT);
         let start_loop = |index| {
-            let runtime = Builder::new_current_thread().enable_all().build()?;
+            let runtime = Builder::new_current_thread()
+                .enable_all()
+                .on_thread_park(|| PARK_TIME.set(Some(Instant::now())))
+                .on_thread_unpark(record_idle_time)
+                .build()?;
             let (handle, pool) = (runtime.handle().clone(), pool.clone());
             let is_request_loop = index < request_loop_count;
             let name =
                 if is_request_loop { format!("requests-{index}") } else { "consensus".into() };
             std::thread::Builder::new().name(name).spawn(move || {
                 POOL.with(|cell| drop(cell.set(pool)));
-                SAMPLE_START.set(is_request_loop.then(|| (Instant::now(), Duration::ZERO)));
+                SAMPLE.set(is_request_loop.then(|| (Instant::now(), Duration::ZERO)));
                 runtime.block_on(std::future::pending::<()>());
             })?;
             Ok(handle)
@@ -66,13 +78,12 @@ impl EventLoops {
 
     /// On a request loop, this also samples the load of that loop.
     pub(super) fn count_active_request_loops(&self) -> usize {
-        if let Some((start_time, start_cpu_time)) = SAMPLE_START.get()
+        if let Some((start_time, idle_time)) = SAMPLE.get()
             && start_time.elapsed() >= SAMPLE_INTERVAL
         {
-            let cpu_time = clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default();
             let (now, mut load) = (Instant::now(), self.load.lock());
-            SAMPLE_START.set(Some((now, cpu_time)));
-            load.record_sample(start_time, now, cpu_time.saturating_sub(start_cpu_time));
+            SAMPLE.set(Some((now, Duration::ZERO)));
+            load.record_sample(start_time, now, (now - start_time).saturating_sub(idle_time));
             self.active_count.store(load.active_count, Relaxed);
         }
         self.active_count.load(Relaxed)
@@ -84,31 +95,31 @@ struct Load {
     active_count: usize,
     /// When a loop was last saturated, or the count was last reduced.
     start_time: Instant,
-    /// The CPU time of all request loops since `start_time`.
-    cpu_time: Duration,
+    /// The busy time of all request loops since `start_time`.
+    busy_time: Duration,
 }
 
 impl Load {
     fn new(max_count: usize, start_time: Instant) -> Self {
-        Self { max_count, active_count: 1, start_time, cpu_time: Duration::ZERO }
+        Self { max_count, active_count: 1, start_time, busy_time: Duration::ZERO }
     }
 
-    fn record_sample(&mut self, start_time: Instant, end_time: Instant, cpu_time: Duration) {
+    fn record_sample(&mut self, start_time: Instant, end_time: Instant, busy_time: Duration) {
         let elapsed = end_time.saturating_duration_since(self.start_time);
-        self.cpu_time += cpu_time;
-        if cpu_time.div_duration_f64(end_time - start_time) > MAX_UTILIZATION {
+        self.busy_time += busy_time;
+        if busy_time.div_duration_f64(end_time - start_time) > MAX_UTILIZATION {
             // A sample that began before the last change describes the earlier count.
             if start_time < self.start_time {
                 return;
             }
             self.active_count = self.max_count.min(2 * self.active_count);
         } else if elapsed >= SHRINK_INTERVAL {
-            let needed_count = self.cpu_time.div_duration_f64(elapsed) / TARGET_UTILIZATION;
+            let needed_count = self.busy_time.div_duration_f64(elapsed) / TARGET_UTILIZATION;
             self.active_count = (needed_count.ceil() as usize).clamp(1, self.active_count);
         } else {
             return;
         }
-        (self.start_time, self.cpu_time) = (end_time, Duration::ZERO);
+        (self.start_time, self.busy_time) = (end_time, Duration::ZERO);
     }
 }
 
@@ -120,9 +131,9 @@ mod tests {
     fn apply_load(load: &mut Load, now: &mut Instant, core_count: f64, duration: Duration) {
         for _ in 0..duration.as_millis() / SAMPLE_INTERVAL.as_millis() {
             let loop_count = load.active_count;
-            let cpu_time = SAMPLE_INTERVAL.mul_f64((core_count / loop_count as f64).min(1.0));
+            let busy_time = SAMPLE_INTERVAL.mul_f64((core_count / loop_count as f64).min(1.0));
             (0..loop_count)
-                .for_each(|_| load.record_sample(*now, *now + SAMPLE_INTERVAL, cpu_time));
+                .for_each(|_| load.record_sample(*now, *now + SAMPLE_INTERVAL, busy_time));
             *now += SAMPLE_INTERVAL;
         }
     }
@@ -136,7 +147,7 @@ mod tests {
             (2.0, 5 * SAMPLE_INTERVAL, 4),
             (20.0, 2 * SAMPLE_INTERVAL, 6),
             (1.5, SHRINK_INTERVAL / 2, 6),
-            (1.5, 3 * SHRINK_INTERVAL, 3),
+            (1.5, 3 * SHRINK_INTERVAL, 2),
             (0.1, 3 * SHRINK_INTERVAL, 1),
         ] {
             apply_load(&mut load, &mut now, core_count, duration);

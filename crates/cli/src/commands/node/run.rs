@@ -38,7 +38,7 @@ pub struct RunCommand {
     #[arg(long = "data-dir", value_name = "DIR", value_delimiter = ',')]
     #[arg(env = "PIECELOG_NODE_DATA_DIR", value_parser = parse_directory)]
     data_directories: Vec<PathBuf>,
-    /// Number of threads that run requests [default: one per core]
+    /// Number of threads for background work, and the most that serve requests, up to 8 [default: one per core]
     #[arg(long = "threads", value_name = "N", env = "PIECELOG_NODE_THREADS")]
     thread_count: Option<NonZero<u8>>,
     /// Form the cluster once all seeds run; give it to one seed, and only at its first start
