@@ -24,6 +24,8 @@ Each entry has a problem, the options with their numbers, and the choice.
 - [Releasing the dead parts of pieces](decisions/dead-chunks.md)
 - [Detours to an unreachable leader](decisions/detours.md)
 - [Erasure coding: the code and the client](decisions/erasure-coding.md)
+- [Event loops, and one buffer per thread](decisions/event-loops.md)
+- [The MPI-IO layer, and xarray URLs](decisions/mpi-io-layer.md)
 - [Only a command forms a cluster](decisions/explicit-formation.md)
 - [Encoding, transport and the injected platform](decisions/foundations.md)
 - [Fortran takes typed arrays](decisions/fortran-typed-arrays.md)
