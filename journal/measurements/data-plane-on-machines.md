@@ -46,8 +46,8 @@ because its merge gave no result in time.
 ### What stands in the way
 
 1. **Overload of the log feeds itself.** A log machine received 160 MB/s on average and up to 290, and sent 36. The commits themselves need about 30 MB/s for all three.
-   The likely loop, which was not traced: each waiting write repeats its own commit, with its inline data, at other members and then once a second. An open loop has 50,000 more
-   waiting writes each second. That traffic delays heartbeats, and each election fails more commits. The design to try: while a group does not answer, a client
-   sends one probe for all of its calls, and resumes them through a window.
+   The likely loop, which was not traced: a refused commit is repeated, with its inline data, after an eighth of its age and at least 2 ms (`compute_backoff`). That makes 30 attempts
+   in an election of 250 ms, and 58 in 8 s, and an open loop adds 50,000 waiting writes each second. That traffic delays heartbeats, which causes the next election.
+   The design to try: while a group has no leader, a client sends one long poll for all of its calls, and resumes them through a window.
 2. **The fill still sends half as much again as coding needs,** in spite of the new rule for overloaded groups. Count the uploads by scheme and cause next.
 3. Replace a machine that loses over 20% of its time before measuring latency. Keep it when testing overload.
