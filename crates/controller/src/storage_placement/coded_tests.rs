@@ -33,7 +33,8 @@ fn assert_coded_placement(map: &ClusterMap) {
         let replicated_count = map.count_groups(node) - coded_count;
         let [coded, replicated] = [RedundancyScheme::CODED, RedundancyScheme::REPLICATED]
             .map(|scheme| count_groups_per_node(scheme, map.nodes.len()));
-        assert!(coded_count.abs_diff(coded) <= 1, "node {node} has {coded_count} coded groups");
+        let coded_counts = (coded - 1).max(6)..=coded + 1;
+        assert!(coded_counts.contains(&coded_count), "node {node} has {coded_count} coded groups");
         assert!(
             (replicated - 1..=replicated * 6 / 5).contains(&replicated_count),
             "node {node} has {replicated_count} others"
