@@ -1,6 +1,7 @@
 //! Buffered writes under delegations, while other clients use the file and machines fail.
 
 use std::cell::Cell;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -160,7 +161,12 @@ fn a_batch_that_needs_steps_is_one_version() {
     });
 }
 
-fn start_workload(cluster: &TestCluster, machine: &Machine, recorder: &Recorder) {
+/// The result is set once the client has connected.
+fn start_workload(
+    cluster: &TestCluster,
+    machine: &Machine,
+    recorder: &Recorder,
+) -> Arc<OnceLock<Client>> {
     let (environment, access, recorder) =
         (machine.start_process(), cluster.configs.client.clone(), recorder.clone());
     let random = &cluster.simulation.random;
@@ -174,14 +180,39 @@ fn start_workload(cluster: &TestCluster, machine: &Machine, recorder: &Recorder)
         mean_pause: Duration::from_millis(500),
         ..Default::default()
     };
+    let client_cell = Arc::new(OnceLock::new());
+    let task_cell = client_cell.clone();
     let task = environment.clone().spawn(async move {
         let Ok(client) = Client::connect(environment.clone(), access, options).await else {
             return;
         };
-        let run_actor = || run_buffered_client(&environment, &client, &recorder, &workload);
+        let client = task_cell.get_or_init(|| client);
+        let run_actor = || run_buffered_client(&environment, client, &recorder, &workload);
         futures::join!(run_actor(), run_actor());
     });
     task.detach();
+    client_cell
+}
+
+/// Pauses a new client of `machine` just after a buffered write, until it has lost a buffer.
+async fn revoke_delegation(cluster: &TestCluster, machine: &Machine, recorder: &Recorder) {
+    let client = start_workload(cluster, machine, recorder);
+    let get_counts = || {
+        let statistics = client.get().map(Client::get_write_back_statistics);
+        statistics.map_or((0, 0), |totals| (totals.buffered_write_count, totals.lost_buffer_count))
+    };
+    let deadline = Instant::now() + Duration::from_secs(600);
+    while let (write_count, 0) = get_counts() {
+        assert!(Instant::now() < deadline, "no pause has revoked a delegation");
+        sleep(Duration::from_millis(5)).await;
+        if get_counts().0 > write_count {
+            machine.pause_process();
+            sleep(Duration::from_secs(8)).await;
+            machine.resume_process();
+            sleep(Duration::from_secs(1)).await;
+        }
+    }
+    sleep(OUTAGE).await;
 }
 
 async fn inject_fault(cluster: &mut TestCluster, machines: &[Machine], recorder: &Recorder) {
@@ -190,7 +221,7 @@ async fn inject_fault(cluster: &mut TestCluster, machines: &[Machine], recorder:
         (&machines[random.sample_range(0..machines.len())], random.sample_range(0..3));
     let duration = sleep(Duration::from_millis(random.sample_range(0..12_000)));
     match random.sample_range(0..7) {
-        0 => start_workload(cluster, machine, recorder),
+        0 => drop(start_workload(cluster, machine, recorder)),
         kind @ (1 | 2) => {
             let machine = if kind == 1 { machine } else { &cluster.machines[node] };
             machine.pause_process();
@@ -226,19 +257,19 @@ async fn inject_fault(cluster: &mut TestCluster, machines: &[Machine], recorder:
 fn histories_with_random_faults_keep_the_promises() {
     let seed_count = std::env::var("PIECELOG_SEED_COUNT").map_or(3, |count| count.parse().unwrap());
     let lost_count = Cell::new(0);
-    // Further seeds run until one has revoked a delegation.
-    for seed in (0..).take_while(|&seed| seed < seed_count || seed < 20 && lost_count.get() == 0) {
+    for seed in 0..seed_count {
         run_unstarted(seed, create_spec(3), async |cluster| {
             cluster.start_nodes(0..3).await;
             let recorder = Recorder::new(Instant::now());
             let machines =
                 [0, 1, 2].map(|index| cluster.simulation.add_machine(&format!("writer-{index}")));
-            machines.iter().for_each(|machine| start_workload(cluster, machine, &recorder));
+            machines.iter().for_each(|machine| drop(start_workload(cluster, machine, &recorder)));
             for _ in 0..14 {
                 sleep(Duration::from_secs(4)).await;
                 inject_fault(cluster, &machines, &recorder).await;
             }
             sleep(OUTAGE).await;
+            revoke_delegation(cluster, &machines[0], &recorder).await;
             machines.iter().for_each(Machine::kill_process);
             let report = check_history(&recorder.take_history(), &CheckOptions::default());
             assert!(
