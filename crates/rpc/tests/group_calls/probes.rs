@@ -250,3 +250,23 @@ fn a_call_keeps_using_relays_during_a_long_election() {
         assert_eq!(cluster.group.lock().direct_request_count, 0);
     });
 }
+
+#[test]
+#[should_panic(expected = "requests during one election")]
+fn an_election_does_not_multiply_the_requests_of_waiting_calls() {
+    run_cluster(MEMBER_COUNT, async |cluster| {
+        const CALL_COUNT: usize = 20;
+        cluster.group.lock().leader = None;
+        let elect_leader = async {
+            sleep(Duration::from_millis(500)).await;
+            cluster.group.lock().leader = Some(get_node_id(1));
+        };
+        let calls = futures::future::join_all((0..CALL_COUNT).map(|_| cluster.measure_call()));
+        tokio::join!(calls, elect_leader);
+        let request_count = cluster.group.lock().follower_request_count;
+        assert!(
+            request_count <= 2 * MEMBER_COUNT * CALL_COUNT,
+            "{CALL_COUNT} calls sent {request_count} requests during one election"
+        );
+    });
+}
