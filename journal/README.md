@@ -84,6 +84,7 @@ Each entry has a problem, the options with their numbers, and the choice.
 - [Large clusters before format version 4](measurements/earlier-large-clusters.md)
 - [Performance before format version 4](measurements/earlier-performance.md)
 - [The data plane on separate machines](measurements/data-plane-on-machines.md)
+- [The speed of format version 4](measurements/format-4-speed.md)
 - [Scaling to 12,000 clients](measurements/scale.md)
 - [Where the time goes at full size](measurements/where-the-time-goes.md)
 - [The steady state of format version 1](measurements/segment-store-figures.md)
