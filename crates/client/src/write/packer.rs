@@ -219,7 +219,10 @@ mod tests {
                 apply_rows(&mut actual, run.rows, &piece[run.piece_offset as usize..]);
             }
             prop_assert_eq!(actual, expected);
-            prop_assert!(pieces.iter().all(|piece| (1..=piece_bytes).contains(&piece.len())));
+            for (piece, index) in pieces.iter().zip(0..) {
+                let factor = if index < FIRST_GROWN_PIECE_INDEX { 1 } else { GROWTH_FACTOR };
+                prop_assert!((1..=factor * piece_bytes).contains(&piece.len()));
+            }
         }
     }
 }
