@@ -26,7 +26,7 @@ def test_shell_example(private_cluster):
     assert output.endswith("1\n2\nfirst draft\n")
 
 
-@pytest.mark.parametrize("page", ["README.md", "docs/python.md"])
+@pytest.mark.parametrize("page", ["README.md", "docs/guide/python.md"])
 def test_python_example(private_cluster, page):
     script = find_example(page, "import ") + "assert snapshot.version == version == 1"
     subprocess.run(
@@ -35,7 +35,9 @@ def test_python_example(private_cluster, page):
 
 
 def test_links_resolve():
-    for page in [*ROOT.glob("*.md"), *ROOT.glob("docs/**/*.md"), *ROOT.glob("journal/**/*.md")]:
+    patterns = ["*.md", "docs/**/*.md", "journal/**/*.md"]
+    patterns += [f"{directory}/*/README.md" for directory in ["bindings", "crates", "scripts"]]
+    for page in [page for pattern in patterns for page in ROOT.glob(pattern)]:
         for path, anchor in re.findall(r"\]\(([^):#]*)(?:#([^)]*))?\)", page.read_text()):
             target = page.parent / path if path else page
             assert target.exists(), (page, path)

@@ -1,7 +1,7 @@
 # Journal
 
 Why piecelog is built as it is, including what failed. An entry describes the code at the time of
-writing; the [architecture](../docs/architecture.md) and the other manuals describe the current product.
+writing; the [architecture](../docs/internals/architecture.md) and the other manuals describe the current product.
 
 ## Decisions
 
@@ -79,6 +79,7 @@ Each entry has a problem, the options with their numbers, and the choice.
 ## Measurements
 
 - [The baseline](measurements/baseline.md)
+- [Figures of single components in format version 4](measurements/component-figures.md)
 - [What the fixes of format version 3 cost](measurements/cost-of-fixes.md)
 - [Fuzzing](measurements/fuzzing.md)
 - [Large clusters before format version 4](measurements/earlier-large-clusters.md)

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Measures write rates and what each written byte costs. docs/benchmarks.md explains the rows.
+"""Measures write rates and what each written byte costs. measurement/README.md explains the rows.
 
 `compare` runs rows on this machine. The other commands are the steps for separate machines.
 Example: scoreboard.py compare old=/usr/bin/piecelog new=target/release/piecelog --rows S2,pulsed

@@ -6,7 +6,7 @@ A busy file had a budget of 0.2 bytes per byte plus 5 KiB per commit, and a file
 [the release of dead chunks](dead-chunks.md) now frees without a write.
 
 An image is now written when the fetches that it saves, the index memory and the garbage finer than a chunk are
-together worth its size. `docs/compaction.md` has the prices. There is no budget, because each price bounds its
+together worth its size. `crates/compactor/README.md` has the prices. There is no budget, because each price bounds its
 own amplification.
 
 ## Reads

@@ -1,6 +1,6 @@
 # The baseline
 
-The tag `baseline` is 0e24c224f1fa88eed0c030c2c5d617dd5609e59e. Later versions are measured against it.
+The baseline is the first working version, commit 0e24c22. Later versions are measured against it.
 
 ## Headline figure: about 5,000 writes/s, or a little less
 
@@ -26,7 +26,7 @@ two were not run alternately, so that shows neither a gain nor a loss.
 
 | Commit and machine | Further options | Rate | Disk per node | Memory per node | Write p50, p99 |
 |---|---|---|---|---|---|
-| `baseline`, 8 cores, 2 worker threads per node | `--processes 3 --file-size 128MiB --scan-rate 20MB --dashboards 2` | 19,997/s | 2.44 to 2.61 GB from minute 1 | 708 to 743 MB | 97 ms, 2,654 ms |
+| 0e24c22, 8 cores, 2 worker threads per node | `--processes 3 --file-size 128MiB --scan-rate 20MB --dashboards 2` | 19,997/s | 2.44 to 2.61 GB from minute 1 | 708 to 743 MB | 97 ms, 2,654 ms |
 | be15c8f, 32 cores shared with builds | `--processes 6 --file-size 1GiB --scan-rate 100MB` | 19,999/s | 6.4 GB, 3% up in the last 4 minutes | about 800 MB | 33 ms, 135 ms |
 
 The first attempt at be15c8f fell 14 s behind and was stopped after 110 s: its load generators competed with

@@ -1,6 +1,6 @@
 # Large clusters before format version 4
 
-The manual had these runs until commit bb4d170a. [Large clusters](../../docs/scale.md) describes the current behavior.
+The manual had these runs until commit bb4d170a. [Later figures](component-figures.md) describe format version 4.
 
 ## Throughput and cluster size
 
@@ -56,7 +56,7 @@ TMPDIR=/dev/shm scripts/measure_scale.py --storage-nodes 1000 -- --rate 1000 --c
 | Memory that an idle client adds to its process, with two threads | 3.8 MB | 4.1 MB | 4.6 MB |
 
 An idle storage node took 0.012 cores, so 1,000 of them needed more than 16 cores. The
-[simulator](../../docs/simulation.md) counts the bytes, with 6 log nodes and one client per node:
+[simulator](../../crates/sim/README.md) counts the bytes, with 6 log nodes and one client per node:
 
 ```sh
 cargo test -p piecelog-server --test cluster scale:: -- --include-ignored --nocapture

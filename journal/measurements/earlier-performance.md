@@ -1,18 +1,18 @@
 # Performance before format version 4
 
-The manual had these runs and targets until commit bb4d170a. [Performance](../../docs/performance.md) has the current figures.
+The manual had these runs and targets until commit bb4d170a. [Performance](../../docs/reference/performance.md) has the current figures.
 
 Unless a section says otherwise, figures are from one otherwise idle KVM guest with 32 AMD EPYC vCPUs,
 125 GiB of memory and one virtio disk, which three nodes and the load generator share. TLS, fsync and
 three replicas are on, every read is verified, and the data fits in the page cache. The disk's latency
 varies by up to a factor of two between machines and hours, so compare figures only within a table.
 
-[Large clusters](earlier-large-clusters.md) has more results with many nodes and clients, and [benchmarks](../../docs/benchmarks.md)
+[Large clusters](earlier-large-clusters.md) has more results with many nodes and clients, and [benchmarks](../../crates/bench/README.md)
 describes the workloads.
 
 ## The cost of a write
 
-These are the rows of [the scoreboard](../../docs/benchmarks.md#the-scoreboard), beside format version 1 (commit df28858).
+These are the rows of [the scoreboard](../../scripts/measurement/README.md), beside format version 1 (commit df28858).
 **All later sections, except that on light writers, were measured with format version 1.**
 
 One machine, with skewed offsets, in three alternating runs. Each rate ran for 8 to 12 s, after a warm-up of 75 s
@@ -65,7 +65,7 @@ machines with 1 core, 3 reader machines with 4, 6 log machines with 8, and 190 s
 A storage machine had 12 GiB of memory and two data directories of 6 GiB, so most data fit in the page
 cache. Traffic passed through software tunnels that use the VMs' own cores, and processor speeds differ
 by up to a factor of two. TLS was on, and the retention was 30 s. Every client machine ran this command,
-with the options for [several machines](../../docs/benchmarks.md#several-machines):
+with the options for [several machines](../../crates/bench/README.md#several-machines):
 
 ```sh
 piecelog bench forecast --rate 50000 --clients 12000 --processes 15 --files 3 --file-size 50GB --prefill \
@@ -183,7 +183,7 @@ The ranges are of three runs of 2 to 6 s, so disk usage was not steady. The firs
 
 Write sizes are log-uniform from 1 to 215 KB, 40% of the writes go to one file, and readers are on. The
 load is open loop, and latency counts from the due time. These runs followed those beside Ceph, alternately
-with the tag `baseline`:
+with the first working version, 0e24c22:
 
 ```sh
 taskset -c 0-19 scripts/run_benchmarks.py 'headline --rate 5000 --scan-rate 200MB --duration 10s'
@@ -191,7 +191,7 @@ taskset -c 0-19 scripts/run_benchmarks.py 'headline --rate 5000 --scan-rate 200M
 
 The steady state adds `--file-size 256MiB --warmup 18s`, after which compaction and cleaning are running.
 
-| State | Writes/s | Disk writes, MiB/s | p99, ms | Node cores | `baseline`: p99, cores |
+| State | Writes/s | Disk writes, MiB/s | p99, ms | Node cores | 0e24c22: p99, cores |
 |---|---|---|---|---|---|
 | New files | 5,000 | 604 | 8.3, 9.1, 9.5 | 3.7 | 9.1, 9.4, 15.0; 4.9 |
 | New files | 6,500 | 794 | 11.1 | 4.0 | |

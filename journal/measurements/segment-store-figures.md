@@ -15,7 +15,7 @@ These figures describe the store of cleaned segments, with the busy and idle mod
 | The same after 25 s at 1,500/s on one 1 GiB file | 1.16 | 1.08 | at most 1.2 |
 
 The device, which also takes the Raft logs and the file system's journal, wrote 2.06 bytes per user
-byte. An idle file stores its last [history size](../../docs/compaction.md) of writes twice, which matters for small
+byte. An idle file stores its last [history size](../../docs/concepts/versions.md#retention) of writes twice, which matters for small
 files. With a retention of 3 s and 64 MiB files, the peak is 2.7 to 3.0, and 3.5 to 3.9 for small
 writes, which misses the target. The table is from commit 31a24b3.
 

@@ -185,7 +185,7 @@ pub(crate) fn describe_divergence(node_name: &str, groups: &[GroupId]) -> String
     let ids = groups.iter().map(ToString::to_string).collect::<Vec<_>>().join(", ");
     format!(
         "{node_name} has diverged from the other replicas of the Raft groups {ids}, and may have \
-         writes that they lack. See \"Repair a diverged replica\" in docs/consensus.md."
+         writes that they lack. See \"Repair a diverged replica\" in docs/operations/recovery.md."
     )
 }
 

@@ -9,7 +9,7 @@ use crate::Interface;
 
 const MAX_LISTED_VIOLATIONS: usize = 20;
 
-/// The promises of `docs/guarantees.md`.
+/// The promises of `docs/concepts/guarantees.md`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 pub enum Promise {
     /// An acknowledged write survives.

@@ -5,7 +5,7 @@
 //! carries one *stripe checksum* per chunk, which covers that chunk of all shards. Decoding verifies
 //! its result against them, so a corrupt or foreign source gives an error and never wrong bytes (I4).
 //!
-//! The code is part of the stored format, which `docs/formats/erasure-code.md` defines.
+//! The code is part of the stored format, which `crates/erasure/README.md` defines.
 
 mod code;
 mod decode;

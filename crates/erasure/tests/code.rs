@@ -37,7 +37,7 @@ fn modify_data(source: &mut ShardData, modify: impl FnOnce(&mut [u8])) {
     (source.checksums, source.data) = (compute_chunk_checksums(&data), data.into());
 }
 
-/// The expected values come from a separate implementation of `docs/formats/erasure-code.md`.
+/// The expected values come from a separate implementation of `crates/erasure/README.md`.
 #[test]
 fn the_encoding_matches_the_test_vectors() {
     let expected: [(usize, &[u32]); 6] = [

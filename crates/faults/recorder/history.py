@@ -1,4 +1,4 @@
-"""Collects operations in the format of docs/formats/client-history.md."""
+"""Collects operations in the format of crates/check/README.md."""
 
 import json
 import socket

@@ -1,4 +1,4 @@
-"""Generates payloads, and encodes bytes as the runs of docs/formats/client-history.md."""
+"""Generates payloads, and encodes bytes as the runs of crates/check/README.md."""
 
 import random
 

@@ -26,7 +26,7 @@ TIMEOUT_SECONDS = 60
 class DelayingProxy:
     """Relays connections, and delays each rename or unlink under a lock while it is armed."""
 
-    # See docs/formats/wire.md.
+    # See crates/rpc/README.md.
     HEADER = struct.Struct("<IIIHQQ")
     CHANGE_NAMESPACE = 203
 

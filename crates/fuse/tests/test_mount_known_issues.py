@@ -1,4 +1,4 @@
-"""Wrong results that remain. docs/known-issues.md lists each."""
+"""Wrong results that remain. docs/reference/known-issues.md lists each."""
 
 import errno
 import fcntl

@@ -1,7 +1,7 @@
 //! Compares the declarations of all stored and transmitted types with `schema.txt`.
 //!
 //! The names of fields and variants are their tags, so a rename that compiles can break stored data.
-//! Check a reported change against `docs/formats.md`, and accept it with `UPDATE_SCHEMA=1`.
+//! Check a reported change against `docs/internals/formats.md`, and accept it with `UPDATE_SCHEMA=1`.
 #![cfg(test)]
 #![allow(clippy::disallowed_methods, reason = "this test reads source files")]
 
@@ -93,7 +93,7 @@ fn stored_and_transmitted_types_match_the_schema() {
     let [old, new] = [&expected, &actual].map(|schema| BTreeSet::from_iter(schema.lines()));
     assert!(
         actual == expected,
-        "the format has changed; see docs/formats.md. If both lists are empty, an order has changed.\n\
+        "the format has changed; see docs/internals/formats.md. If both lists are empty, an order has changed.\n\
          removed: {:#?}\nadded: {:#?}",
         Vec::from_iter(old.difference(&new)),
         Vec::from_iter(new.difference(&old))

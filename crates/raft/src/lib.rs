@@ -13,7 +13,7 @@
 //!
 //! Every restart is treated as a possible rollback of the disk (I9); `recovery.rs` has the rules.
 //! Replicas compare their logs (`history.rs`) and their states (`agreement.rs`).
-//! `docs/formats/raft.md` describes the files.
+//! `crates/raft/README.md` describes the files.
 
 mod agreement;
 mod applier;

@@ -2,7 +2,7 @@
 //!
 //! A [`SegmentDirectory`] creates a [`SegmentWriter`], which appends batches and finally seals the
 //! segment with a footer. After a restart, a [`SegmentReader`] reads the footer or scans the
-//! batches. `docs/formats/segment.md` describes the layout.
+//! batches. `crates/segment/README.md` describes the layout.
 //!
 //! Invariants (I7):
 //! - A writer refuses every operation after one that failed or was cancelled.

@@ -4,7 +4,7 @@
 //! the smallest copies in 4 KiB blocks, which are reused in place. A *segment* packs small pieces,
 //! and a cleaner moves the live ones out of sparse segments. Each disk has writers that commit all
 //! waiting pieces with one fsync, and a scheduler for its background work. One in-memory index
-//! locates every piece, and is rebuilt at startup. `docs/formats/pieces.md` describes the layout.
+//! locates every piece, and is rebuilt at startup. `crates/storage/README.md` describes the layout.
 //!
 //! Invariants:
 //! - The index refers only to durable records, and space is reused only when the index no longer

@@ -8,7 +8,7 @@
 file without retention, and they were rewritten to use `watch`. A review undid both: the manual promises the version or
 `WaitTimeoutError`, and users' programs would have broken like those tests.
 
-**Result.** The behavior is unchanged, and docs/versions.md now describes it.
+**Result.** The behavior is unchanged, and docs/concepts/versions.md now describes it.
 
 **Test.** `wait_for_an_expired_version_returns_its_number`.
 

@@ -17,8 +17,8 @@ Measured with real processes, once each. The machine was overloaded, so the writ
 
 The expiry after 24 hours was not awaited on real processes.
 
-**Fix.** None in the code: expiring these versions would break the promise that they stay readable. The sizing rules in `docs/operations.md` and
-`docs/compaction.md` had omitted the history size, and now include it.
+**Fix.** None in the code: expiring these versions would break the promise that they stay readable. The sizing rules in `docs/operations/sizing.md` and
+`docs/operations/disk-space.md` had omitted the history size, and now include it.
 
 **Tests.** `history_size_retains_versions_for_a_day` and `writes_resume_on_disks_that_overwrites_have_filled`, both unchanged.
 

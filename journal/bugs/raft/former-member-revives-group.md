@@ -15,7 +15,7 @@ answered for such a voter without its knowledge:
 | An empty node at the voter's address | It made the voter count as lost, also for a restored replica with an outdated map. |
 | A declaration of loss | The map was current, but the membership to which it was applied was not. |
 
-**Fix.** The rules under "Former members" in docs/consensus.md. An empty replica reports term 0, which marks it
+**Fix.** The rules under "Former members" in crates/raft/README.md. An empty replica reports term 0, which marks it
 without a change of any encoding, so the rules hold before `piecelog upgrade` too. To tell a rolled-back disk from one
 that merely no peer could confirm, the witness now increments the lineage in the second case, and draws a random
 one only in the first.

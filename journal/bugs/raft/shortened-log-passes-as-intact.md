@@ -8,7 +8,7 @@
 **Cause.** Replay notices a lost batch only through a later one. The only evidence of a rollback was in the generation
 files, and nothing tied the log to them.
 
-**Fix.** A watermark beside the generation files (docs/formats/raft.md). A deleted or truncated segment and a copied
+**Fix.** A watermark beside the generation files (crates/raft/README.md). A deleted or truncated segment and a copied
 directory are detected however recent the lost batches are. Older content that is written into the same segment file is
 detected once the watermark has passed it, after about 100 ms. That also covers corruption of the last batch.
 

@@ -21,6 +21,6 @@
 | Give a draining node its slot back | b3dce38 ignores `ReplaceMember` for a node that is not active, so it needs a feature level, and it solves only the second case |
 
 **Tests.** `a_member_that_dies_during_a_change_is_replaced_by_a_former_holder` and `a_removal_ends_although_its_successor_is_lost_during_a_change` are expected to fail.
-`a_member_that_dies_during_a_change_is_replaced_once_it_is_declared_lost` and `a_removal_whose_successor_is_lost_can_be_cancelled_and_repeated` cover the ways out, which `docs/repair.md` describes.
+`a_member_that_dies_during_a_change_is_replaced_once_it_is_declared_lost` and `a_removal_whose_successor_is_lost_can_be_cancelled_and_repeated` cover the ways out, which `crates/storage-service/README.md` describes.
 
 **Cost.** Until an operator acts, the pieces of those groups survive one more loss instead of two, and `/health/ready` fails.

@@ -3,7 +3,7 @@
 **Found by** an independent test of the core. b3dce38 has it too. No data is lost.
 
 **Symptom.** Two members of the root group are down, and two of three storage nodes restart. A write to an open file then failed at its timeout with
-"has not rejoined its storage groups yet", although `docs/guarantees.md` promises that open files can be written. It succeeded 1 s after the root group had returned.
+"has not rejoined its storage groups yet", although `docs/concepts/guarantees.md` promises that open files can be written. It succeeded 1 s after the root group had returned.
 
 **Cause.** A restarted node may have an old disk, so it seals every epoch that began before its start (I9). Only the root group begins a new one.
 

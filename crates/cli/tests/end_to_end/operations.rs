@@ -1,4 +1,4 @@
-//! The procedures of docs/operations.md. Deployment and growth are in `administration`.
+//! The procedures of docs/operations. Deployment and growth are in `administration`.
 
 use std::fs;
 use std::io::{Read, Write};

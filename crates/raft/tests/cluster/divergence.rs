@@ -59,7 +59,7 @@ async fn check_divergence(cluster: &mut Cluster, id: u64, expected: &[u64]) {
     cluster.append_numbers(10_010..10_020).await;
 }
 
-/// Follows the procedure in `docs/consensus.md`.
+/// Follows the procedure in `docs/operations/recovery.md`.
 async fn repair_replica(cluster: &mut Cluster, id: u64) {
     cluster.kill_node(id);
     cluster.get_disk(id).remove_file("/raft/snapshots/1.snapshot".as_ref()).await.unwrap();

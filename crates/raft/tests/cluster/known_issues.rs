@@ -1,4 +1,4 @@
-//! Limits of the fault model, which `docs/consensus.md` describes. Each test is expected to fail at its last assertion.
+//! Limits of the fault model, which `docs/internals/consensus.md` describes. Each test is expected to fail at its last assertion.
 
 use std::time::Duration;
 

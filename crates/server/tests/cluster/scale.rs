@@ -128,7 +128,7 @@ fn traffic_per_node_is_constant_up_to_100_nodes() {
 }
 
 #[test]
-#[ignore = "takes minutes; it reproduces the figures in docs/scale.md"]
+#[ignore = "takes minutes; it reproduces the figures in journal/measurements/component-figures.md"]
 fn traffic_per_node_is_constant_up_to_1000_nodes() {
     assert_linear_growth(300, 1000);
 }

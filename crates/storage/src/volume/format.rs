@@ -1,4 +1,4 @@
-//! The encodings of a volume's metadata. `docs/formats/pieces.md` describes them.
+//! The encodings of a volume's metadata. `crates/storage/README.md` describes them.
 
 use std::ops::Range;
 
