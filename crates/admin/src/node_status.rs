@@ -25,6 +25,7 @@ pub struct NodeStatus {
     pub address: String,
     pub roles: NodeRoles,
     pub failure_domain: String,
+    pub site: Option<String>,
     #[serde(serialize_with = "serialize_state")]
     pub state: NodeState,
     /// Whether the node answered, directly or through a relay.
@@ -69,6 +70,7 @@ impl NodeStatus {
             address: member.address.to_string(),
             roles: member.roles,
             failure_domain: member.failure_domain.clone(),
+            site: member.site.clone(),
             state: member.state,
             is_up: false,
             is_up_in_map: member.is_up,

@@ -11,6 +11,7 @@ pub fn create_node_info(number: u64, domain_count: u64) -> NodeInfo {
         address: format!("server-{number}.test:7000").into(),
         roles: NodeRoles { storage: true, log: true },
         failure_domain: (number % domain_count).to_string(),
+        site: None,
         is_up: true,
         state: NodeState::Active,
         health: Default::default(),

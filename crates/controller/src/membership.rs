@@ -96,7 +96,7 @@ impl Membership {
         self.get_node_state(node).is_none_or(|state| {
             !state.is_lost() && {
                 let known = &self.map.nodes[&node];
-                known.address != info.address || known.failure_domain != info.failure_domain
+                known.address != info.address || known.get_domain() != info.get_domain()
             }
         })
     }

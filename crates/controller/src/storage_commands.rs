@@ -115,7 +115,7 @@ fn apply_command(map: &mut ClusterMap, command: &StorageCommand, new_epoch: Epoc
 /// Forgets the absent member of a group once it is not active, or its failure domain has a member.
 fn end_substitution(map: &mut ClusterMap, id: StorageGroupId) {
     let group = map.storage_groups.get_mut(&id).expect("the caller has found the group");
-    let get_domain = |node| Some(&map.nodes.get(&node)?.failure_domain);
+    let get_domain = |node| Some(map.nodes.get(&node)?.get_domain());
     group.absent_member.take_if(|&mut node| {
         !map.nodes.get(&node).is_some_and(is_active_storage_node)
             || group.current.members.iter().any(|&member| get_domain(member) == get_domain(node))

@@ -118,7 +118,7 @@ impl<'a> Placement<'a> {
     }
 
     fn count_domain_conflicts(&self, node: NodeId, peers: &[NodeId]) -> isize {
-        let get_domain = |node: &NodeId| &self.map.nodes[node].failure_domain;
+        let get_domain = |node: &NodeId| self.map.nodes[node].get_domain();
         peers.iter().filter(|peer| get_domain(peer) == get_domain(&node)).count() as isize
     }
 

@@ -17,6 +17,9 @@ pub struct ClusterOptions {
     /// With `Some(n)`, the first `n` nodes have only the log role and the others only the storage
     /// role. With `None`, every node has both.
     pub log_node_count: Option<usize>,
+    /// The nodes take these sites in turn. If it is empty, they have none.
+    #[serde(default)]
+    pub sites: Vec<String>,
     pub settings: ClusterSettings,
     pub use_tls: bool,
     /// Makes each node advertise a second free port, from which the caller must forward
@@ -29,6 +32,7 @@ impl Default for ClusterOptions {
         Self {
             node_count: REPLICA_COUNT,
             log_node_count: None,
+            sites: Vec::new(),
             settings: ClusterSettings::default(),
             use_tls: true,
             use_proxy_addresses: false,
@@ -64,6 +68,7 @@ impl ClusterOptions {
         let data_directory = directory.join("data").join(&name);
         let mut spec = NodeConfig::new(name, ports.allocate_address()?, data_directory);
         spec.metrics_address = Some(ports.allocate_address()?);
+        spec.site = self.sites.iter().cycle().nth(index).cloned();
         if self.use_proxy_addresses {
             spec.listen_address = Some(ports.allocate_address()?);
         }

@@ -112,13 +112,24 @@ pub struct NodeInfo {
     pub name: String,
     pub address: Arc<str>,
     pub roles: NodeRoles,
+    /// Unique only within `site`.
     pub failure_domain: String,
+    /// A computer hall or data center, whose failure domains may all fail together.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub site: Option<String>,
     /// Whether the root group has heard from the node recently. It is only a routing hint.
     pub is_up: bool,
     pub state: NodeState,
     /// What the node has last reported. It is the default while the node is down.
     #[serde(default)]
     pub health: NodeHealth,
+}
+
+impl NodeInfo {
+    /// Returns the site and the name that together identify the node's failure domain.
+    pub fn get_domain(&self) -> (Option<&str>, &str) {
+        (self.site.as_deref(), &self.failure_domain)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -185,7 +196,7 @@ impl ClusterMap {
         let mut members = group.current.members.iter().filter_map(|member| self.nodes.get(member));
         !group.scheme.is_coded()
             || (self.settings.redundancy == Redundancy::Auto
-                && members.all(|member| domains.insert(&member.failure_domain)))
+                && members.all(|member| domains.insert(member.get_domain())))
     }
 
     pub fn get_endpoint(&self, node: NodeId) -> Option<Endpoint> {

@@ -46,6 +46,7 @@ mod tests {
                 address: "".into(),
                 roles: NodeRoles { storage: true, log: false },
                 failure_domain: String::new(),
+                site: None,
                 is_up: id % 2 == 0,
                 state: NodeState::Active,
                 health: Default::default(),

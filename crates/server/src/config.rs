@@ -39,6 +39,8 @@ pub struct NodeConfig {
     pub metrics_address: Option<String>,
     /// Nodes that may fail together, such as a rack, share a failure domain. The default is `name`.
     pub failure_domain: Option<String>,
+    /// The computer hall or data center of the node. Each site has its own failure domains.
+    pub site: Option<String>,
     /// One directory per disk. The first also holds the Raft logs.
     pub data_directories: Vec<PathBuf>,
     pub roles: NodeRoles,
@@ -180,6 +182,7 @@ impl NodeConfig {
             listen_address: None,
             metrics_address: None,
             failure_domain: None,
+            site: None,
             data_directories: vec![data_directory.into()],
             roles: NodeRoles { storage: true, log: true },
             cluster: ClusterAccess::default(),
@@ -221,6 +224,7 @@ impl NodeConfig {
     pub fn validate(&self) -> Result<()> {
         validate_name("name", &self.name)?;
         validate_name("failure_domain", self.get_failure_domain())?;
+        self.site.iter().try_for_each(|site| validate_name("site", site))?;
         validate_advertised_address(&self.address)?;
         self.listen_address
             .iter()
@@ -269,6 +273,7 @@ impl NodeConfig {
             address: self.address.as_str().into(),
             roles: self.roles,
             failure_domain: self.get_failure_domain().into(),
+            site: self.site.clone(),
             is_up: true,
             state: NodeState::Active,
             health: Default::default(),
@@ -281,7 +286,7 @@ impl NodeConfig {
 }
 
 fn parse_value(key: &str, text: &str) -> toml::Value {
-    let is_free_text = matches!(key, "name" | "failure_domain");
+    let is_free_text = matches!(key, "name" | "failure_domain" | "site");
     text.parse().ok().filter(|_| !is_free_text).unwrap_or_else(|| text.into())
 }
 

@@ -34,10 +34,23 @@ impl Cluster {
         simulation: Simulation,
         generate_roles: impl FnOnce(&Random) -> Vec<NodeRoles>,
     ) -> Result<Self> {
+        Self::start_in_sites(simulation, |random| {
+            generate_roles(random).into_iter().map(|roles| (roles, None)).collect()
+        })
+    }
+
+    /// Like [`Self::start`], with the roles and the site of each node.
+    pub(crate) fn start_in_sites(
+        simulation: Simulation,
+        generate_layout: impl FnOnce(&Random) -> Vec<(NodeRoles, Option<&'static str>)>,
+    ) -> Result<Self> {
         let random = &simulation.random;
         let settings = generate_settings(random);
-        let roles = generate_roles(random).into_iter().enumerate();
-        let nodes = roles.map(|(index, roles)| describe_node(index, roles)).collect();
+        let nodes =
+            generate_layout(random).into_iter().enumerate().map(|(index, (roles, site))| {
+                NodeConfig { site: site.map(Into::into), ..describe_node(index, roles) }
+            });
+        let nodes = nodes.collect();
         let spec = ClusterSpec { nodes, settings: settings.clone(), uses_tls: false };
         tracing::info!(?spec, "starting the cluster");
         let configs =

@@ -54,6 +54,9 @@ pub struct UpCommand {
     /// Give N nodes only the log role, and the others only the storage role
     #[arg(long = "log-nodes", value_name = "N")]
     log_node_count: Option<usize>,
+    /// Sites that the nodes take in turn, such as a,b,c
+    #[arg(long, value_name = "SITE,...", value_delimiter = ',')]
+    sites: Option<Vec<String>>,
     /// Send tokens and data unencrypted
     #[arg(long)]
     no_tls: bool,
@@ -106,6 +109,7 @@ impl UpCommand {
         ClusterOptions {
             node_count: self.node_count.unwrap_or(options.node_count),
             log_node_count: self.log_node_count.or(options.log_node_count),
+            sites: self.sites.clone().unwrap_or(options.sites),
             settings: self.settings.apply(options.settings),
             use_tls: options.use_tls && !self.no_tls,
             ..options

@@ -34,9 +34,9 @@ pub struct InitCommand {
     directory: PathBuf,
     /// A node (default port: 7400); repeat the flag for each
     ///
-    /// The keys are name (default: the address), domain (its failure domain), role (storage or log;
-    /// default: both), data (a data directory; one per disk), listen (the address to bind) and
-    /// metrics (the address of its metrics and health endpoints).
+    /// The keys are name (default: the address), site (its computer hall), domain (its failure domain
+    /// within the site), role (storage or log; default: both), data (a data directory; one per disk),
+    /// listen (the address to bind) and metrics (the address of its metrics and health endpoints).
     #[arg(long = "node", value_name = "HOST[:PORT][,KEY=VALUE]...", required = true)]
     #[arg(value_parser = parse_node)]
     nodes: Vec<NodeConfig>,
@@ -145,6 +145,7 @@ fn parse_node(text: &str) -> Result<NodeConfig> {
             .ok_or_else(|| anyhow!("{field:?} must have the form KEY=VALUE"))?;
         match (key.trim(), value.trim()) {
             ("name", name) => spec.name = name.to_owned(),
+            ("site", site) => spec.site = Some(site.to_owned()),
             ("domain", domain) => spec.failure_domain = Some(domain.to_owned()),
             ("data", directory) => spec.data_directories.push(parse_directory(directory)?),
             ("listen", address) => spec.listen_address = Some(add_default_port(address)),
@@ -152,7 +153,9 @@ fn parse_node(text: &str) -> Result<NodeConfig> {
             ("role", "storage") => spec.roles = NodeRoles { storage: true, log: false },
             ("role", "log") => spec.roles = NodeRoles { storage: false, log: true },
             ("role", role) => bail!("role {role:?} must be storage or log; omit it for both"),
-            (key, _) => bail!("key {key:?} must be name, domain, role, data, listen or metrics"),
+            (key, _) => {
+                bail!("key {key:?} must be name, site, domain, role, data, listen or metrics")
+            }
         }
     }
     ensure!(!spec.name.contains('/'), "name {:?} contains \"/\"", spec.name);
@@ -183,10 +186,11 @@ mod tests {
 
     #[test]
     fn node_keys_are_parsed() {
-        let spec =
-            parse_node("a.invalid, role=storage, domain = rack-1,data=/d1,data=/d2").unwrap();
+        let spec = parse_node("a.invalid, role=storage, domain = rack-1,site=a,data=/d1,data=/d2")
+            .unwrap();
         assert_eq!(spec.roles, NodeRoles { storage: true, log: false });
         assert_eq!(spec.failure_domain.as_deref(), Some("rack-1"));
+        assert_eq!(spec.site.as_deref(), Some("a"));
         assert_eq!(spec.data_directories, ["/d1", "/d2"].map(PathBuf::from));
         for text in [
             "a,rack-1",

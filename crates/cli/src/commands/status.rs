@@ -94,8 +94,10 @@ fn format_nodes(nodes: &[NodeStatus]) -> String {
             let (used, free) = (format_size(storage.used_bytes), format_size(storage.free_bytes));
             [storage.piece_count.to_string(), used, free]
         });
-        let NodeStatus { name, address, failure_domain, .. } = node;
-        [name, address, roles, failure_domain, state, &pieces, &used, &free].map(str::to_owned)
+        let NodeStatus { name, address, failure_domain, site, .. } = node;
+        let domain =
+            site.as_ref().map_or(failure_domain.clone(), |site| format!("{site}/{failure_domain}"));
+        [name, address, roles, &domain, state, &pieces, &used, &free].map(str::to_owned)
     });
     format_table(["NODE", "ADDRESS", "ROLES", "DOMAIN", "STATE", ">PIECES", ">USED", ">FREE"], rows)
 }

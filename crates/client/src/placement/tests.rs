@@ -24,6 +24,7 @@ pub(crate) fn create_map(node_count: u64) -> ClusterMap {
             address: node.to_string().into(),
             roles: NodeRoles { storage: true, log: false },
             failure_domain: node.to_string(),
+            site: None,
             is_up: true,
             state: NodeState::Active,
             health: Default::default(),

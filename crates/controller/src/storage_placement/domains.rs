@@ -19,8 +19,7 @@ impl Domains {
         let (mut indexes_by_name, mut indexes) = (BTreeMap::new(), FxHashMap::default());
         for (&node, info) in &map.nodes {
             let next_index = indexes_by_name.len();
-            indexes
-                .insert(node, *indexes_by_name.entry(&info.failure_domain).or_insert(next_index));
+            indexes.insert(node, *indexes_by_name.entry(info.get_domain()).or_insert(next_index));
         }
         let active_indexes = BTreeSet::from_iter(list_active_nodes(map).map(|node| indexes[&node]));
         Self { indexes, active_count: active_indexes.len() }

@@ -22,6 +22,7 @@ pub fn add_node(map: &mut ClusterMap, number: u64, domain: u64) {
         address: format!("server-{number}.test:7000").into(),
         roles: NodeRoles { storage: true, log: false },
         failure_domain: format!("rack{domain}"),
+        site: None,
         is_up: true,
         state: NodeState::Active,
         health: Default::default(),

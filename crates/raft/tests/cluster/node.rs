@@ -47,6 +47,7 @@ pub fn create_map(addresses: impl IntoIterator<Item = String>) -> ClusterMap {
             address: address.into(),
             roles: NodeRoles { storage: false, log: true },
             failure_domain: String::new(),
+            site: None,
             is_up: true,
             state: NodeState::Active,
             health: Default::default(),

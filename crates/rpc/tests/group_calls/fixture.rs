@@ -46,6 +46,7 @@ pub async fn start_server(
         address: listener.get_address().unwrap().into(),
         roles: NodeRoles { storage: false, log: true },
         failure_domain: String::new(),
+        site: None,
         is_up: true,
         state: NodeState::Active,
         health: Default::default(),

@@ -27,6 +27,7 @@ async fn overrides_replace_values_and_errors_name_the_key() {
     };
     assert_eq!(parse("listen_address", "[::]:1").unwrap().listen_address.unwrap(), "[::]:1");
     assert_eq!(parse("failure_domain", "7").unwrap().get_failure_domain(), "7");
+    assert_eq!(parse("site", "2").unwrap().describe_node().site.unwrap(), "2");
     parse("formation_deadline", "'2027-01-10T12:00:00Z'").unwrap();
     let settings = parse("initial_settings.history_size", "1MiB").unwrap().initial_settings;
     assert_eq!(settings.history_size, ByteSize(1 << 20));

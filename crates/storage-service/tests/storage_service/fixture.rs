@@ -339,6 +339,7 @@ async fn start_server(
         address: listener.get_address().unwrap().into(),
         roles: NodeRoles { storage: node_id != MOCK_NODE, log: node_id == MOCK_NODE },
         failure_domain: node_id.to_string(),
+        site: None,
         is_up: true,
         state: mock.lock().map.nodes.get(&node_id).map_or(NodeState::Active, |info| info.state),
         health: Default::default(),
