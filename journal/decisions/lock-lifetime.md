@@ -46,6 +46,9 @@ That also failed the writes of a user's unrelated jobs, which Open MPI does not 
 | Kill the refused process, as Solaris does with `SIGLOST` | Loud, but it needs `CAP_KILL` and still ends the unrelated job |
 | **The descendants, and all processes in or below the holder's control groups** | Chosen. A daemon keeps its control groups, and batch systems give each job its own. An unknown caller counts as related |
 
+Two errors remain, and each rule that mends one worsens the other. Linux keeps no link from a daemon to the process that has started it, and `flock 9` in a script has
+exited before its shell writes, so nothing narrower than the control group is safe. A task of `srun` descends from `slurmd`, mostly on another machine, whose mount knows nothing of the lock.
+
 **Cost.** A user who writes several HDF5 files holds exclusive locks in several log groups, and the leader now confirms all of
 them for each write. The leader could reuse a confirmation for a fraction of the lease timeout. That was not built.
 

@@ -132,6 +132,11 @@ impl BufferedFile {
         self.writer.get_failure()
     }
 
+    /// Fails if buffered writes of this open are lost.
+    pub fn get_failure(&self) -> Result<()> {
+        self.writer.get_failure()
+    }
+
     pub fn has_delegation(&self) -> bool {
         self.find_delegation().is_some()
     }

@@ -77,3 +77,12 @@ def test_revoked_lock_stops_only_its_job(revoked_job):
 def test_revoked_lock_spares_an_unrelated_program_in_its_control_group(revoked_job):
     mount, enter_own, _, _ = revoked_job
     assert subprocess.call(f"{enter_own} && touch output", shell=True, cwd=mount.path) == 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing relates it to the holder")
+def test_revoked_lock_stops_a_task_that_a_service_starts_for_its_holder(revoked_job):
+    """This process stands for `slurmd`, which starts the tasks of `flock FILE srun COMMAND`."""
+    mount, _, enter_other, run_child = revoked_job
+    assert run_child(f"echo 'touch task' > {mount.path.parent}/request") == 0
+    request = (mount.path.parent / "request").read_text()
+    assert subprocess.call(f"{enter_other} && {request}", shell=True, cwd=mount.path) == 1

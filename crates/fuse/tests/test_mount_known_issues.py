@@ -6,8 +6,7 @@ import os
 import signal
 import sys
 import termios
-from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager
 
 import pytest
 
@@ -56,20 +55,3 @@ def test_link_of_a_descriptor_keeps_its_path_after_a_lookup(path):
 def test_name_of_a_version_can_be_created(path, file):
     file.write(0, b"data")
     assert get_result_or_error(path.with_name("grid@1").write_bytes, b"other") == 5
-
-
-def test_exclusive_creation_takes_effect_once(path, client, directory):
-    def remove_marker():
-        with suppress(FileNotFoundError):
-            client.remove(f"{directory}/marker")
-            return 1
-        return 0
-
-    with ThreadPoolExecutor() as executor:
-        for _ in range(3000):
-            creation = executor.submit(path.with_name("marker").touch, exist_ok=False)
-            removal_count = 0
-            while not creation.done():
-                removal_count += remove_marker()
-            creation.result()
-            assert removal_count + remove_marker() == 1

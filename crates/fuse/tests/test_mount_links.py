@@ -165,6 +165,23 @@ def test_only_a_change_by_a_user_clears_the_setuid_bit(
     assert stat.S_IMODE(model.stat().st_mode) == expected_mode
 
 
+@needs_root
+@pytest.mark.parametrize(
+    "script", ["echo 1 >> model", "truncate -s 1 model", "chgrp $(id -g) model"]
+)
+def test_only_a_user_outside_the_group_clears_a_setgid_bit_without_execution(
+    start_mount, directory, script
+):
+    model = start_mount("--allow-other").path / directory[1:] / "model"
+    model.parent.mkdir(exist_ok=True)
+    model.write_text("old")
+    os.chown(model, USER_ID, GROUP_ID)
+    model.chmod(0o2666)
+    for group_id, expected_mode in [(GROUP_ID, 0o2666), (GROUP_ID + 1, 0o666)]:
+        assert run_as_user(script, model.parent, group_id)
+        assert stat.S_IMODE(model.stat().st_mode) == expected_mode
+
+
 @pytest.mark.parametrize("mode", ["rb", "r+b"])
 def test_seek_finds_data_and_holes(path, file, mode):
     file.writev([(5000, b"a"), (1 << 36, bytes(range(256)) * 8192)])

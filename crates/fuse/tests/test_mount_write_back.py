@@ -255,3 +255,31 @@ def test_crash_fails_only_the_descriptors_with_uncommitted_writes(private_cluste
             stream.write(b"more")
         data += write_lines(synced, 20)
     assert subprocess.check_output(["cat", mount.path / "synced"]) == data
+
+
+def lose_buffer(cluster, mount, stream):
+    with piecelog.connect(cluster.config) as client, ExitStack() as stack:
+        pause = pause_processes(mount.process.pid)
+        buffer_during_outage(cluster, stream, lambda: stack.enter_context(pause))
+        client.open("/file").append(b"other")
+
+
+def test_fsync_of_other_descriptors_reports_a_lost_buffer_once(private_cluster, start_mount):
+    mount = start_mount("--write-back", cluster=private_cluster)
+    with (path := mount.path / "file").open("ab") as earlier:
+        with open_failing(path, "ab", errno.ESTALE) as stream:
+            lose_buffer(private_cluster, mount, stream)
+            with path.open("rb") as later, expect_error(errno.ESTALE):
+                os.fsync(later)
+        with expect_error(errno.ESTALE):
+            os.fsync(earlier)
+        os.fsync(earlier)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the mount does not receive syncfs")
+def test_syncfs_reports_a_lost_buffer(private_cluster, start_mount):
+    mount = start_mount("--write-back", cluster=private_cluster)
+    with open_failing(mount.path / "file", "ab", errno.ESTALE) as stream:
+        lose_buffer(private_cluster, mount, stream)
+        exit_status = subprocess.call(["sync", "--file-system", mount.path])
+    assert exit_status != 0

@@ -34,8 +34,7 @@ impl Namespace {
         if let (None, Some(_)) = (creation.clone_source, context.author)
             && let Some(file) = self.take_spare_file(map, context)
         {
-            let Creation { location, options, .. } = &creation;
-            let id = self.tree.create_inode(location, EntryKind::File(file), options, context).id;
+            let id = self.link_new_file(&creation, file, context)?.id;
             // The time of version 0 is earlier.
             let inode =
                 self.tree.update_inode(id, |inode| inode.changed_unix_ms = Some(context.unix_ms));
@@ -77,10 +76,23 @@ impl Namespace {
             }
             None => {
                 self.intents.remove(&file);
-                Ok(self.tree.create_inode(location, EntryKind::File(file), options, context))
+                self.link_new_file(&creation, file, context)
             }
         };
         self.results.record_result(*request_id, result.map(Into::into), context);
+    }
+
+    /// Gives `file`, which has a history, its inode and its hold. It deletes the file after a failure.
+    fn link_new_file(
+        &mut self,
+        Creation { location, options, .. }: &Creation,
+        file: FileKey,
+        context: ChangeContext,
+    ) -> Result<Inode> {
+        if let Some(hold) = options.creation_hold {
+            self.holds.add_created_file(hold, file).inspect_err(|_| self.delete_files([file]))?;
+        }
+        Ok(self.tree.create_inode(location, EntryKind::File(file), options, context))
     }
 
     /// Returns the last of `file_count` new IDs.

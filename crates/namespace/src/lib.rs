@@ -253,7 +253,7 @@ impl Namespace {
                 self.finish_closing(attempt, is_closed, begin_command(unix_ms));
             }
             NamespaceCommand::HoldFiles(request) => {
-                self.holds.check_capacity(&request)?;
+                self.holds.check_capacity(request.holder, request.files.len())?;
                 let released_files = self.holds.set_files(request);
                 self.delete_files(released_files);
             }

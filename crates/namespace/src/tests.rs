@@ -275,7 +275,12 @@ fn a_removed_file_is_deleted_when_its_last_hold_ends() {
     let mut fixture = Fixture::new();
     let [removed, kept] = ["/removed", "/kept"].map(|path| fixture.create_file(path));
     let build_hold = |holder, revision, files: &[FileKey]| {
-        NamespaceCommand::HoldFiles(HoldFiles { holder, revision, files: files.to_vec() })
+        NamespaceCommand::HoldFiles(HoldFiles {
+            holder,
+            revision,
+            files: files.to_vec(),
+            ..Default::default()
+        })
     };
     fixture.apply_command(build_hold(1, 5, &[removed, kept]));
     fixture.apply_command(build_hold(2, 5, &[removed]));
@@ -338,7 +343,7 @@ fn a_failed_precondition_reports_its_cause() {
     let mut fixture = Fixture::new();
     let [moved, held, removed] =
         ["/a/moved", "/a/file", "/removed"].map(|path| fixture.create_file(path));
-    let hold = HoldFiles { holder: 1, revision: 1, files: vec![moved, held] };
+    let hold = HoldFiles { holder: 1, revision: 1, files: vec![moved, held], ..Default::default() };
     fixture.apply_command(NamespaceCommand::HoldFiles(hold));
     fixture.apply_concurrent_change(build_rename("/a/moved", "/a/file", true));
     fixture.apply_concurrent_change(build_remove("/removed"));

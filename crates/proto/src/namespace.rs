@@ -293,13 +293,16 @@ pub struct FindPaths {
 ///
 /// It replaces the holder's previous set, and expires unless it is repeated within
 /// `ClusterSettings::lease_timeout`.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct HoldFiles {
     /// Random, and the same in all requests of one process.
     pub holder: u64,
-    /// Increases whenever `files` changes, so that a delayed request has no effect.
+    /// Increases whenever a list changes, so that a delayed request has no effect.
     pub revision: u64,
     pub files: Vec<FileKey>,
+    /// The ascending revisions of the [`CreationHold`]s whose files the holder does not know yet.
+    #[serde(default)]
+    pub running_creations: Vec<u64>,
 }
 
 /// Ends the holds of each holder that has been silent for longer than `ClusterSettings::lease_timeout`,

@@ -238,7 +238,7 @@ impl RootService {
     }
 
     async fn hold_files(self: Arc<Self>, request: HoldFiles) -> Result<(), RpcError> {
-        let file_count = request.files.len();
+        let file_count = request.files.len().max(request.running_creations.len());
         require!(
             file_count <= MAX_HELD_FILES,
             "{file_count} held files exceed the limit of {MAX_HELD_FILES}"

@@ -644,37 +644,8 @@ def check_names(path, calls, report):
                 checked.append(dict(call, kind="attributes", pure=True, internal=True))
         elif not is_pure:
             checked.append(dict(call, optional=True, end=call["end"] + 10))
-    initial_state, strict_report = (
-        frozenset([("a", ("directory",))] if path.endswith("tree") else []),
-        Report(),
-    )
-    if check_linearizability(
-        "Names", checked, initial_state, apply_name_call, strict_report
-    ) or not path.endswith("racing"):
-        report.counts += strict_report.counts
-        report.violations += strict_report.violations
-        return
-    # Known deviation (reproduce-repeated-create): a mount repeats a create whose file another client has removed during the call.
-    removals = [
-        call for call in calls if call["kind"] in ("unlink", "rename") and "error" not in call
-    ]
-    for call in calls:
-        if call["kind"] == "create" and any(
-            other["start"] < call["end"]
-            and call["start"] < other["end"]
-            and call["name"] in (other["name"], other["target"])
-            for other in removals
-        ):
-            checked.append(
-                {key: call[key] for key in ("id", "kind", "name", "mode", "start", "end")}
-                | {"optional": True, "internal": True}
-            )
-    if check_linearizability("Names", checked, initial_state, apply_name_call, report):
-        report.add_violation(
-            "RepeatedCreate",
-            "a create took effect twice",
-            {"first_mismatch": strict_report.violations[0][1][32:]},
-        )
+    initial_state = frozenset([("a", ("directory",))] if path.endswith("tree") else [])
+    check_linearizability("Names", checked, initial_state, apply_name_call, report)
 
 
 def is_error_explained(call, events):
@@ -1063,12 +1034,6 @@ def main():
         )
         for message in messages[:4]:
             print("    " + message)
-    repeated_creates = [violation for violation in violations if violation[0] == "RepeatedCreate"]
-    for violation in repeated_creates:
-        violations.remove(violation)
-        print(
-            f"KNOWN DEVIATION from Names, which does not fail the run (see reproduce-repeated-create): {violation[1]}"
-        )
     # A planted error counts only if it causes a violation that the unchanged record lacks.
     missed = [
         description + " (no suitable call)" * (not path)

@@ -14,7 +14,7 @@ use crate::dispatch::Dispatcher;
 use crate::error::{Result, convert_error};
 use crate::files::handles::OpenFile;
 use crate::kernel_cache::attributes::{VersionStatus, build_attributes};
-use crate::namespace::attribute_changes::TimeChanges;
+use crate::namespace::attribute_changes::{TimeChanges, is_outside_setgid_group};
 
 /// The kernel checks the attributes before each read of a pinned version. Only its link count changes.
 const SNAPSHOT_ATTRIBUTE_TTL: Duration = Duration::from_millis(250);
@@ -99,7 +99,7 @@ impl Dispatcher {
         })
         .filter(|&owner| owner != old_owner);
         if let Some(size) = changes.size {
-            self.namespace.clear_privileges(user_id, number).await?;
+            self.namespace.clear_privileges(context, number).await?;
             let caller = self.kernel.identify_caller(thread_id, number);
             self.truncate_file(caller, user_id, number, handle, size).await?;
             self.kernel.cache.record_write(node.get_file_key()?, number, size).await;
@@ -115,7 +115,14 @@ impl Dispatcher {
             || is_empty && user_id.is_none_or(|id| [0, old_owner.user_id].contains(&id));
         let mut latest_status = None;
         if clears_privileges || sets_mode_or_times {
-            let changes = AttributeChanges { mode, owner, clears_privileges, ..Default::default() };
+            let is_outside_group = clears_privileges && is_outside_setgid_group(context, &node);
+            let changes = AttributeChanges {
+                mode,
+                owner,
+                clears_privileges,
+                is_outside_group,
+                ..Default::default()
+            };
             let node;
             (node, latest_status) =
                 self.namespace.store_attributes(user_id, number, changes, times).await?;

@@ -318,7 +318,7 @@ impl AsyncFilesystem for Dispatcher {
         if flags.acc_mode() == OpenAccMode::O_RDWR {
             self.kernel.require_read_guard()?;
         }
-        self.files.held_files.require_capacity()?;
+        let creation = self.files.held_files.begin_creation()?;
         let deadline = Instant::now() + self.client.options().timeout;
         let (node, flags, open) = loop {
             let (path, mut flags) = (self.namespace.locate_child(parent, name)?, flags);
@@ -326,7 +326,13 @@ impl AsyncFilesystem for Dispatcher {
             let directory = self.kernel.get_node(parent)?;
             let (mut node, is_new) = self
                 .namespace
-                .create_file(&directory, path, Creator { owner: creator, mode, umask }, exist_ok)
+                .create_file(
+                    &directory,
+                    path,
+                    Creator { owner: creator, mode, umask },
+                    exist_ok,
+                    creation.hold,
+                )
                 .await?;
             if is_new {
                 // Others may have written to the file since its creation.
@@ -342,8 +348,10 @@ impl AsyncFilesystem for Dispatcher {
                 )?;
             }
             match self.open_node(context, &mut node, flags, is_new).await {
-                // Another client has removed the file before its hold, and the kernel would retry only once.
-                Err(Errno::ENOENT) if Instant::now() < deadline => {}
+                // Another client has removed its file before the hold, and the kernel would retry only once.
+                Err(Errno::ENOENT) if !is_new && Instant::now() < deadline => {}
+                // After `ESTALE`, the kernel would create the file again.
+                Err(Errno::ENOENT | Errno::ESTALE) if is_new => return Err(Errno::EIO),
                 Err(error) => return Err(self.namespace.request_new_lookup(&node, error)),
                 Ok(open) => break (node, flags, open),
             }
@@ -506,7 +514,7 @@ impl AsyncFilesystem for Dispatcher {
     ) -> Result<u32> {
         let convert_refusal = |error| convert_resent_refusal(context, error);
         let open_file = self.files.opens.get_item(handle).map_err(convert_refusal)?;
-        self.namespace.clear_privileges(context.uid(), number).await?;
+        self.namespace.clear_privileges(context, number).await?;
         let (length, is_append) = (data.len() as u32, flags.0 & libc::O_APPEND != 0);
         let bind_file = || self.locks.bind_change(context.uid(), &open_file.file);
         let part = WritePart {
@@ -543,7 +551,7 @@ impl AsyncFilesystem for Dispatcher {
         }
         let (open_file, end) = (self.files.opens.get_item(handle)?, offset.saturating_add(length));
         open_file.get_writer().ok_or(Errno::EBADF)?.release_delegation().await?;
-        self.namespace.clear_privileges(context.uid(), number).await?;
+        self.namespace.clear_privileges(context, number).await?;
         self.files
             .extend_file(&self.locks.bind_change(context.uid(), &open_file.file), end)
             .await?;
@@ -590,7 +598,7 @@ impl AsyncFilesystem for Dispatcher {
         let copy = async {
             self.check_change(context)?;
             target.get_writer().ok_or(Errno::EBADF)?.release_delegation().await?;
-            self.namespace.clear_privileges(context.uid(), target_number).await?;
+            self.namespace.clear_privileges(context, target_number).await?;
             self.files.copy_range(context.pid(), &source, range, &bound_target, target_offset).await
         };
         let byte_count = copy.await.inspect_err(|&error| {
@@ -614,7 +622,9 @@ impl AsyncFilesystem for Dispatcher {
         let open_file = self.files.opens.get_item(handle)?;
         self.files.publish_writes(context.pid(), number, &open_file).await;
         open_file.file.commit_buffer().await.map_err(convert_error)?;
-        open_file.get_writer().map_or(Ok(()), Writer::take_sync_error)
+        self.files.share_losses(open_file.file.key());
+        let shared_result = open_file.shared_losses.take_error();
+        open_file.get_writer().map_or(Ok(()), Writer::take_sync_error).and(shared_result)
     }
 
     async fn release(

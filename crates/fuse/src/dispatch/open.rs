@@ -46,7 +46,7 @@ impl Dispatcher {
             }
         }
         if flags.0 & libc::O_TRUNC != 0 && node.selector.is_none() {
-            self.namespace.clear_privileges(context.uid(), number).await?;
+            self.namespace.clear_privileges(context, number).await?;
         }
         let result = self.open_node(context, &mut node, flags, false).await;
         let result = result.map_err(|error| self.namespace.request_new_lookup(&node, error));

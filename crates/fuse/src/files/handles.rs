@@ -21,6 +21,7 @@ use crate::error::{
 };
 use crate::files::Files;
 use crate::files::holds::OpenFileReference;
+use crate::files::lost_buffers::SharedLosses;
 use crate::files::parallel_readahead::ParallelReadahead;
 use crate::files::pending_version::PendingVersion;
 use crate::files::pinned_version::PinnedVersion;
@@ -100,6 +101,7 @@ pub(crate) struct OpenFile {
     pub(crate) has_selected_version: bool,
     pub(crate) access: Access,
     pub(crate) readahead: ParallelReadahead,
+    pub(crate) shared_losses: SharedLosses,
     pub(crate) root: Arc<MountRoot>,
     pub(crate) _hold: OpenFileReference,
     /// An earlier open of the same node, which must continue to determine its attributes.
@@ -202,6 +204,9 @@ impl Files {
         if let Some(writer) = open_file.get_writer() {
             writer.forget_call(thread_id);
             writer.commit_writes().await;
+            if writer.find_buffer_loss().is_some() {
+                self.share_losses(open_file.file.key());
+            }
             self.kernel.cache.publish_writes(open_file.file.key(), number).await;
         }
     }

@@ -1,16 +1,17 @@
 //! Tells the root group which files are open, so that they stay usable after they are removed.
 //!
-//! Most files are closed at once, so the hold of a reader or a creator is *deferred*: the lease of the
-//! name cache keeps its file, and the mount reports it only if it lasts or the name may be removed.
+//! Most files are closed at once, so the hold of a reader is *deferred*: the lease of the name cache
+//! keeps its file, and the mount reports it only if it lasts or the name may be removed. The request
+//! that creates a file also holds it, until the next report.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use fuser::Errno;
 use parking_lot::Mutex;
 use piecelog_client::{Client, FileKey, GroupId};
-use piecelog_proto::namespace::{HoldFiles, MAX_HELD_FILES};
+use piecelog_proto::namespace::{CreationHold, HoldFiles, MAX_HELD_FILES};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 
@@ -28,9 +29,25 @@ type OpenCounts = BTreeMap<FileKey, (usize, Instant)>;
 
 pub(crate) struct HeldFiles {
     client: Client,
+    holder: u64,
     open_counts: Mutex<OpenCounts>,
+    revisions: Mutex<Revisions>,
     deferral: Notify,
     last_report: tokio::sync::Mutex<Report>,
+}
+
+/// Reports and creations take their revisions from one counter.
+struct Revisions {
+    last: u64,
+    running_creations: BTreeSet<u64>,
+    /// Whether the root group may have holds that have ended, and that the last report does not show.
+    has_ended_holds: bool,
+}
+
+/// Keeps the hold of a creation until it is dropped.
+pub(crate) struct RunningCreation<'a> {
+    held_files: &'a HeldFiles,
+    pub(crate) hold: CreationHold,
 }
 
 struct Report {
@@ -51,18 +68,29 @@ impl HeldFiles {
         let generate_id = || client.router().pool().environment().generate_random();
         let holder = saved.find_value(StateKey::HoldOwner).unwrap_or_else(generate_id);
         saved.save_value(StateKey::HoldOwner, &holder);
-        let request = HoldFiles { holder, revision: saved.get_counter_start(), files: Vec::new() };
+        let last = saved.get_counter_start();
+        let revisions =
+            Revisions { last, running_creations: BTreeSet::new(), has_ended_holds: last > 0 };
+        let request = HoldFiles { holder, revision: last, ..Default::default() };
         Self {
             client,
+            holder,
             open_counts: Mutex::default(),
+            revisions: revisions.into(),
             deferral: Notify::new(),
             last_report: Report { request, time: None }.into(),
         }
     }
 
-    /// Must precede a creation, whose open would otherwise fail and leave the file.
-    pub(crate) fn require_capacity(&self) -> Result<()> {
-        require_capacity(&self.open_counts.lock())
+    /// [`Self::add_hold`] must take over the new file before the result is dropped. Without capacity it
+    /// fails, because the open would otherwise fail and leave the file.
+    pub(crate) fn begin_creation(&self) -> Result<RunningCreation<'_>> {
+        require_capacity(&self.open_counts.lock())?;
+        let mut revisions = self.revisions.lock();
+        revisions.last += 1;
+        let hold = CreationHold { holder: self.holder, revision: revisions.last };
+        revisions.running_creations.insert(hold.revision);
+        Ok(RunningCreation { held_files: self, hold })
     }
 
     /// Like [`Self::hold_file`], but the root group learns of the hold only with the next report.
@@ -112,7 +140,9 @@ impl HeldFiles {
             let files = &report.request.files;
             let is_outdated = {
                 let open_counts = self.open_counts.lock();
-                files.iter().any(|key| !open_counts.contains_key(key))
+                self.revisions.lock().has_ended_holds
+                    || report.time.is_none() && report.request.revision > 0
+                    || files.iter().any(|key| !open_counts.contains_key(key))
                     || open_counts.iter().any(|(key, (_, start_time))| {
                         start_time.elapsed() >= DEFERRAL_DURATION
                             && files.binary_search(key).is_err()
@@ -130,7 +160,7 @@ impl HeldFiles {
         self.open_counts.lock().clear();
         let release = async {
             let mut report = self.last_report.lock().await;
-            if report.request.revision > 0 {
+            if self.revisions.lock().last > 0 {
                 // The last request may have been dropped, or have failed without an effect.
                 let _ = self.send_report(&mut report).await;
             }
@@ -138,10 +168,18 @@ impl HeldFiles {
         let _ = tokio::time::timeout(RELEASE_TIMEOUT, release).await;
     }
 
+    fn update_request(&self, request: &mut HoldFiles) {
+        let (open_counts, mut revisions) = (self.open_counts.lock(), self.revisions.lock());
+        let files = Vec::from_iter(open_counts.keys().copied());
+        if std::mem::take(&mut revisions.has_ended_holds) || files != request.files {
+            revisions.last += 1;
+            (request.revision, request.files) = (revisions.last, files);
+            request.running_creations = revisions.running_creations.iter().copied().collect();
+        }
+    }
+
     async fn send_report(&self, report: &mut Report) -> Result<()> {
-        let files: Vec<FileKey> = self.open_counts.lock().keys().copied().collect();
-        report.request.revision += u64::from(files != report.request.files);
-        report.request.files = files;
+        self.update_request(&mut report.request);
         report.time = None;
         let start_time = Instant::now();
         let deadline = start_time + self.client.options().timeout;
@@ -156,6 +194,14 @@ impl HeldFiles {
 impl Report {
     fn has_file(&self, key: FileKey) -> bool {
         self.time.is_some() && self.request.files.binary_search(&key).is_ok()
+    }
+}
+
+impl Drop for RunningCreation<'_> {
+    fn drop(&mut self) {
+        let mut revisions = self.held_files.revisions.lock();
+        revisions.running_creations.remove(&self.hold.revision);
+        revisions.has_ended_holds = true;
     }
 }
 

@@ -6,6 +6,7 @@ pub(crate) mod failed_reads;
 pub(crate) mod handles;
 pub(crate) mod holds;
 pub(crate) mod holes;
+pub(crate) mod lost_buffers;
 pub(crate) mod open;
 pub(crate) mod parallel_readahead;
 pub(crate) mod pending_version;

@@ -73,7 +73,8 @@ impl Files {
         Ok(())
     }
 
-    /// Opens `node`, whose file this call has created if it `is_new`. The truncation of `O_TRUNC` requires the result of `list_locks`.
+    /// Opens `node`, whose file this call has created and held if it `is_new`. The truncation of
+    /// `O_TRUNC` requires the result of `list_locks`.
     pub(crate) async fn open_file(
         &self,
         thread_id: u32,
@@ -99,8 +100,10 @@ impl Files {
         }
         let handle = self.opens.allocate_handle();
         let is_linked = || self.names.is_linked(node.entry.id, &node.key);
-        let hold =
-            (is_snapshot || is_new).then(|| self.held_files.defer_hold(key, is_linked)).flatten();
+        let hold = match is_new {
+            true => Some(self.held_files.add_hold(key)?),
+            false => is_snapshot.then(|| self.held_files.defer_hold(key, is_linked)).flatten(),
+        };
         let is_deferred = hold.is_some();
         let hold = match hold {
             Some(hold) => hold,
@@ -151,6 +154,7 @@ impl Files {
             has_selected_version: is_snapshot && node.selector.is_some(),
             access,
             readahead: ParallelReadahead::default(),
+            shared_losses: Default::default(),
             root: self.kernel.cache.lookups.acquire_root().await,
             _hold: hold,
             _first_open: first_open.clone(),

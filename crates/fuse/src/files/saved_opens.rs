@@ -207,6 +207,7 @@ impl Files {
             has_selected_version: saved.has_selected_version,
             access,
             readahead: Default::default(),
+            shared_losses: Default::default(),
             root,
             _hold: hold,
             _first_open: OpenFile::from_node(node),

@@ -174,6 +174,11 @@ impl Writer {
         if self.failures.lock().has_lost_buffer { Err(Errno::EIO) } else { Ok(()) }
     }
 
+    pub(crate) fn find_buffer_loss(&self) -> Option<Errno> {
+        let find_failure = || self.buffered.get()?.get_failure().err().map(convert_error);
+        self.require_intact_buffer().err().or_else(find_failure)
+    }
+
     /// Must precede the response to `close` and `fsync`.
     pub(crate) async fn commit_writes(&self) {
         let commit = async {

@@ -2,9 +2,11 @@
 
 use std::time::SystemTime;
 
+use fuser::asynchronous::RequestContext;
 use fuser::{Errno, INodeNo, TimeOrNow};
 use piecelog_proto::namespace::{AttributeChanges, Inode, ModificationTime, NamespaceChange};
 
+use crate::caller::thread_status::ThreadStatus;
 use crate::error::Result;
 use crate::files::handles::OpenFile;
 use crate::kernel_cache::attributes::{VersionStatus, build_attributes};
@@ -13,7 +15,8 @@ use crate::locks::change_checks::confirm_fence;
 use crate::namespace::Namespace;
 
 const SETUID_BIT: u16 = libc::S_ISUID as u16;
-const EXECUTABLE_SETGID_BITS: u16 = (libc::S_ISGID | libc::S_IXGRP) as u16;
+const SETGID_BIT: u16 = libc::S_ISGID as u16;
+const EXECUTABLE_SETGID_BITS: u16 = SETGID_BIT | libc::S_IXGRP as u16;
 
 /// The times to set.
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -50,15 +53,25 @@ impl Namespace {
     /// bits of the last known mode, unless the caller is root.
     pub(crate) async fn clear_privileges(
         &self,
-        user_id: Option<u32>,
+        context: &RequestContext,
         number: INodeNo,
     ) -> Result<()> {
-        let mode = self.kernel.nodes.lock().get_node(number)?.entry.mode;
-        let has_privileges =
-            mode & SETUID_BIT != 0 || mode & EXECUTABLE_SETGID_BITS == EXECUTABLE_SETGID_BITS;
-        if has_privileges && user_id != Some(0) {
-            let changes = AttributeChanges { clears_privileges: true, ..Default::default() };
-            let node = self.kernel.get_node(number)?;
+        let (mode, user_id) =
+            (self.kernel.nodes.lock().get_node(number)?.entry.mode, context.uid());
+        if mode & (SETUID_BIT | SETGID_BIT) == 0 || user_id == Some(0) {
+            return Ok(());
+        }
+        let node = self.kernel.get_node(number)?;
+        let is_outside_group = is_outside_setgid_group(context, &node);
+        if is_outside_group
+            || mode & SETUID_BIT != 0
+            || mode & EXECUTABLE_SETGID_BITS == EXECUTABLE_SETGID_BITS
+        {
+            let changes = AttributeChanges {
+                clears_privileges: true,
+                is_outside_group,
+                ..Default::default()
+            };
             let (inode, _) =
                 self.send_attributes(user_id, &node, changes, Default::default()).await?;
             self.kernel.nodes.lock().get_node(number)?.record_inode(inode);
@@ -93,6 +106,16 @@ impl Namespace {
         let change = NamespaceChange::SetAttributes { location: node.entry.id.into(), changes };
         Ok((self.apply_change(change, Default::default(), &locks).await?, status))
     }
+}
+
+/// Returns whether `node` has the setgid bit, and the caller is not known to be root or in its group.
+pub(crate) fn is_outside_setgid_group(context: &RequestContext, node: &Node) -> bool {
+    let group_id = || node.get_owner().group_id;
+    node.entry.mode & SETGID_BIT != 0
+        && context.uid() != Some(0)
+        && context.gid() != Some(group_id())
+        && !ThreadStatus::read(context.pid())
+            .is_ok_and(|status| status.group_ids.contains(&group_id()))
 }
 
 fn convert_to_unix_ns(time: TimeOrNow) -> Result<i64> {

@@ -10,7 +10,8 @@ use piecelog_client::{
 };
 use piecelog_proto::limits::MAX_NAME_BYTES;
 use piecelog_proto::namespace::{
-    ChangeOptions, ExpectedEntry, MAX_LINK_COUNT, NamespaceChange, Owner, Precondition,
+    ChangeOptions, CreationHold, ExpectedEntry, MAX_LINK_COUNT, NamespaceChange, Owner,
+    Precondition,
 };
 
 use crate::error::{Result, convert_error, convert_namespace_error};
@@ -140,17 +141,19 @@ impl Namespace {
         Ok(self.register_node(node, None).1)
     }
 
-    /// Returns the node, and whether this call has created its file.
+    /// Returns the node, and whether this call has created its file, which then has `hold`.
     pub(crate) async fn create_file(
         &self,
         directory: &Node,
         child: ChildEntry,
         creator: Creator,
         exist_ok: bool,
+        hold: CreationHold,
     ) -> Result<(Node, bool)> {
         let change =
             NamespaceChange::CreateFile { location: child.location.clone(), exist_ok: false };
-        let options = creator.build_options(directory);
+        let options =
+            ChangeOptions { creation_hold: Some(hold), ..creator.build_options(directory) };
         let locks = self.locks.table.list_change_locks(Some(creator.owner.uid), &[]);
         loop {
             match self.apply_change(change.clone(), options.clone(), &locks).await {

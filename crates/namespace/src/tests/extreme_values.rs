@@ -90,7 +90,12 @@ fn extreme_changes_leave_each_history_with_one_path_or_deleted() {
                 request.known_result_count = generate_number(rng);
             }
             let _ = fixture.send_request(&request);
-            let holds = HoldFiles { holder: u64::MAX, revision, files: vec![generate_file(rng)] };
+            let holds = HoldFiles {
+                holder: u64::MAX,
+                revision,
+                files: vec![generate_file(rng)],
+                ..Default::default()
+            };
             fixture.apply_command(NamespaceCommand::HoldFiles(holds));
             if rng.random_ratio(1, 3) {
                 files.extend(finish_intent(&mut fixture, rng));

@@ -269,7 +269,12 @@ fn the_tree_and_its_feed_agree_with_a_map_of_paths() {
                 mirror.follow_feed(tree, rng.random_range(1..5));
                 let files = inodes().filter_map(|inode| inode.get_file());
                 held_files = files.filter(|_| rng.random()).collect();
-                let hold = HoldFiles { holder: 1, revision: step, files: held_files.clone() };
+                let hold = HoldFiles {
+                    holder: 1,
+                    revision: step,
+                    files: held_files.clone(),
+                    ..Default::default()
+                };
                 fixture.apply_command(NamespaceCommand::HoldFiles(hold));
                 assert_eq!(copy_through_snapshot(&fixture.namespace), fixture.namespace);
             }
@@ -336,7 +341,7 @@ fn a_removed_inode_gets_no_entry_and_no_children() {
     let mut fixture = Fixture::new();
     let (file, directory) = (fixture.create_file("/run/held"), fixture.get_inode("/run").id);
     fixture.create_file("/other");
-    let hold = HoldFiles { holder: 1, revision: 1, files: vec![file] };
+    let hold = HoldFiles { holder: 1, revision: 1, files: vec![file], ..Default::default() };
     fixture.apply_command(NamespaceCommand::HoldFiles(hold));
     let location = Location::from_name(directory, "new").unwrap();
     let creation =

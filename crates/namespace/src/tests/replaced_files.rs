@@ -123,7 +123,7 @@ fn deleted_files_exclude_every_file_that_can_still_be_used() {
     fixture.map.raft_groups.retain(|group, _| group.0 <= 1);
     let [first, held, second, third] =
         ["/0", "/1", "/2", "/3"].map(|path| fixture.create_file(path));
-    let hold = HoldFiles { holder: 1, revision: 1, files: vec![held] };
+    let hold = HoldFiles { holder: 1, revision: 1, files: vec![held], ..Default::default() };
     fixture.apply_command(NamespaceCommand::HoldFiles(hold));
     for (path, file) in [("/0", first), ("/1", held), ("/2", second), ("/3", third)] {
         fixture.apply_change(build_remove(path)).unwrap();

@@ -2,6 +2,8 @@
 
 use piecelog_proto::namespace::HoldFiles;
 
+use piecelog_proto::namespace::CreationHold;
+
 use super::*;
 
 /// Returns a fixture whose changes come from a mount, after two creations have ordered spare files.
@@ -54,11 +56,37 @@ fn a_removed_file_waits_for_the_holds_of_the_caches() {
             holder: 1,
             revision: 1,
             files,
+            ..Default::default()
         }));
         assert_eq!(fixture.list_deletions(), []);
         fixture.apply_command(NamespaceCommand::FinishRelease { file });
         assert_eq!(fixture.list_deletions().is_empty(), is_held);
         fixture.apply_command(NamespaceCommand::ExpireHolder { holder: 1 });
         assert_eq!(fixture.list_deletions(), [file]);
+    }
+}
+
+#[test]
+fn a_creation_holds_its_file_until_a_report_ends_it() {
+    let send_report = |fixture: &mut Fixture, revision, running_creations| {
+        let report = HoldFiles { holder: 1, revision, files: Vec::new(), running_creations };
+        fixture.apply_command(NamespaceCommand::HoldFiles(report));
+    };
+    // The reports are a delayed one, one from during the creation, and one from after it.
+    let reports = [(4, vec![], true), (6, vec![5], true), (6, vec![3], false)];
+    for (revision, running_creations, is_held) in reports {
+        for precedes_creation in [false, true] {
+            let mut fixture = Fixture::new();
+            if precedes_creation {
+                send_report(&mut fixture, revision, running_creations.clone());
+            }
+            fixture.options.creation_hold = Some(CreationHold { holder: 1, revision: 5 });
+            let file = fixture.create_file("/marker");
+            fixture.apply_concurrent_change(build_remove("/marker"));
+            send_report(&mut fixture, revision, running_creations.clone());
+            assert_eq!(fixture.list_deletions().is_empty(), is_held);
+            send_report(&mut fixture, 7, Vec::new());
+            assert_eq!(fixture.list_deletions(), [file]);
+        }
     }
 }

@@ -30,8 +30,8 @@ impl DirectoryTree {
         let Inode { id, mut mode, .. } = self.get_inode(location)?;
         validate_mode(changes.mode)?;
         if changes.clears_privileges && !self.get_existing_inode(id).is_directory() {
-            mode &=
-                !if mode & GROUP_EXECUTE_BIT == 0 { SETUID_BIT } else { SETUID_BIT | SETGID_BIT };
+            let clears_setgid = changes.is_outside_group || mode & GROUP_EXECUTE_BIT != 0;
+            mode &= !if clears_setgid { SETUID_BIT | SETGID_BIT } else { SETUID_BIT };
         }
         let mode = changes.mode.unwrap_or(mode);
         if let Some((mut acl, _)) = self.find_acl(id, ACCESS_ACL_NAME) {

@@ -123,6 +123,9 @@ pub struct AttributeChanges {
     /// Clears the setuid bit, and the setgid bit of an inode that its group may execute, before
     /// `mode` applies. It has no effect on a directory.
     pub clears_privileges: bool,
+    /// Makes `clears_privileges` clear every setgid bit, as Linux does for a caller outside the group.
+    #[serde(default)]
+    pub is_outside_group: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -139,6 +142,17 @@ pub struct ChangeOptions {
     /// The cache of the sender. A removal with one does not wait until open handles are refused.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub author: Option<CacheId>,
+    /// Holds the file that the change creates, so that no removal can precede the hold.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub creation_hold: Option<CreationHold>,
+}
+
+/// It ends with the first [`super::HoldFiles`] of `holder` that has a later revision, and lacks
+/// `revision` among its running creations.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct CreationHold {
+    pub holder: u64,
+    pub revision: u64,
 }
 
 /// What the last entry of `location` must be at the moment when the root group applies a change.

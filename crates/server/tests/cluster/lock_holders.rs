@@ -196,9 +196,12 @@ fn a_silent_holder_keeps_a_removed_file_for_the_hold_timeout() {
         cluster.start_nodes(0..3).await;
         let client = cluster.connect_client().await;
         let file = client.create("/file", false).await.unwrap();
-        call_root(&client, HoldFiles { holder: 1, revision: 1, files: vec![file.key()] })
-            .await
-            .unwrap();
+        call_root(
+            &client,
+            HoldFiles { holder: 1, revision: 1, files: vec![file.key()], ..Default::default() },
+        )
+        .await
+        .unwrap();
         client.remove("/file").await.unwrap();
         sleep(Duration::from_secs(110)).await;
         file.truncate(1).await.unwrap();

@@ -328,7 +328,12 @@ fn a_hold_that_precedes_the_acknowledgement_of_a_removal_keeps_the_file() {
             let names = NamespaceCache::new(holder.clone());
             let send_holds = || async {
                 sleep(Duration::from_millis(200)).await;
-                let hold = HoldFiles { holder: 1, revision: 1, files: vec![file.key()] };
+                let hold = HoldFiles {
+                    holder: 1,
+                    revision: 1,
+                    files: vec![file.key()],
+                    ..Default::default()
+                };
                 call_root(&holder, hold).await.unwrap();
             };
             let remove_file = async {

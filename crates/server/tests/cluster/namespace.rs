@@ -136,7 +136,8 @@ fn a_removed_file_stays_usable_only_while_it_is_held() {
     run_cluster(3, async |cluster, client| {
         let held = client.create("/held", false).await.unwrap();
         let other = client.create("/other", false).await.unwrap();
-        let hold = HoldFiles { holder: 1, revision: 1, files: vec![held.key()] };
+        let hold =
+            HoldFiles { holder: 1, revision: 1, files: vec![held.key()], ..Default::default() };
         call_root(client, hold.clone()).await.unwrap();
         for path in ["/held", "/other"] {
             client.remove(path).await.unwrap();

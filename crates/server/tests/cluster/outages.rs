@@ -118,7 +118,7 @@ fn stall_of_the_log_disks_ends_no_lease() {
 /// Returns a file that has no path, and the request that holds it.
 async fn create_unlinked_file(client: &Client) -> (File, HoldFiles) {
     let file = client.create("/unlinked", false).await.unwrap();
-    let hold = HoldFiles { holder: 1, revision: 1, files: vec![file.key()] };
+    let hold = HoldFiles { holder: 1, revision: 1, files: vec![file.key()], ..Default::default() };
     call_root(client, hold.clone()).await.unwrap();
     client.remove("/unlinked").await.unwrap();
     (file, hold)

@@ -253,7 +253,8 @@ fn a_removed_file_becomes_a_backup_before_its_successor_exists() {
         let file = client.create("/run/file", false).await.unwrap();
         file.add_tag(create_tag("step"), VersionSelector::Latest).await.unwrap();
         let inode = client.lookup_entry("/run/file", false).await.unwrap();
-        let hold = HoldFiles { holder: 1, revision: 1, files: vec![file.key()] };
+        let hold =
+            HoldFiles { holder: 1, revision: 1, files: vec![file.key()], ..Default::default() };
         call_root(client, hold).await.unwrap();
         client.remove("/run/file").await.unwrap();
         let location = Location::parse("/run/file").unwrap();
@@ -400,7 +401,12 @@ fn a_file_that_exists_after_its_hold_survives_a_concurrent_removal() {
             let file = client.create("/lock", false).await.unwrap();
             let open_file = async {
                 sleep(Duration::from_millis(index)).await;
-                let hold = HoldFiles { holder: 1, revision: index + 1, files: vec![file.key()] };
+                let hold = HoldFiles {
+                    holder: 1,
+                    revision: index + 1,
+                    files: vec![file.key()],
+                    ..Default::default()
+                };
                 call_root(client, hold).await.unwrap();
                 file.stat().await.is_ok()
             };

@@ -62,7 +62,7 @@ fn a_lagging_root_replica_gives_no_version_from_after_a_file_lost_its_path() {
             client.create("/new", false).await.unwrap();
             let writer = cluster.connect_client().await.open("/run/grid").await.unwrap();
             let reader = cluster.connect_client().await;
-            let hold = HoldFiles { holder: 1, revision: 1, files: vec![key] };
+            let hold = HoldFiles { holder: 1, revision: 1, files: vec![key], ..Default::default() };
             call_root(&client, hold).await.unwrap();
             sleep(Duration::from_secs(2)).await;
             cluster.shut_down_node(root_indexes[0]).await;

@@ -111,7 +111,8 @@ fn a_concurrent_tag_is_kept_or_refused_while_leaders_fail() {
 fn a_held_file_that_was_replaced_without_tags_refuses_them() {
     run_cluster(3, async |cluster, client| {
         let file = publish_file(client, "/run/t", "old").await;
-        let hold = HoldFiles { holder: 1, revision: 1, files: vec![file.key()] };
+        let hold =
+            HoldFiles { holder: 1, revision: 1, files: vec![file.key()], ..Default::default() };
         call_root(client, hold).await.unwrap();
         let tag = NewTag { name: "step".into(), ..NewTag::default() };
         let report_rank = |rank| file.add_collective_tag(tag.clone(), rank, 2, None);

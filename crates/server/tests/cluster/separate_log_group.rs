@@ -49,7 +49,12 @@ pub async fn repeat_interrupted_recovery(
 }
 
 fn build_hold(revision: u64, files: &[&File]) -> HoldFiles {
-    HoldFiles { holder: 1, revision, files: files.iter().map(|file| file.key()).collect() }
+    HoldFiles {
+        holder: 1,
+        revision,
+        files: files.iter().map(|file| file.key()).collect(),
+        ..Default::default()
+    }
 }
 
 #[test]

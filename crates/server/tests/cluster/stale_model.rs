@@ -59,7 +59,12 @@ impl Run {
                 file.truncate(number * STAGE_COUNT + stage as u64).await?;
             }
             if let Some(previous) = &previous {
-                let hold = HoldFiles { holder: 1, revision: number, files: vec![previous.key()] };
+                let hold = HoldFiles {
+                    holder: 1,
+                    revision: number,
+                    files: vec![previous.key()],
+                    ..Default::default()
+                };
                 call_root(client, hold).await?;
                 match number % 4 {
                     0 => client.rename("/current", &format!("/old/{number}"), false).await?,

@@ -89,7 +89,8 @@ fn fsck_reports_corrupt_superblocks_until_their_pieces_are_safe() {
 fn fsck_verifies_a_removed_file_while_a_pin_or_hold_keeps_it() {
     for is_pinned in [true, false] {
         run_with_file(3, async |cluster, client, file| {
-            let (mut pin, mut hold) = (None, HoldFiles { holder: 1, revision: 1, files: vec![] });
+            let (mut pin, mut hold) =
+                (None, HoldFiles { holder: 1, revision: 1, files: vec![], ..Default::default() });
             if is_pinned {
                 pin = Some(client.pin("/grid").await.unwrap());
             } else {
