@@ -52,6 +52,13 @@ class Cluster:
         command = ["piecelog", *arguments]
         return subprocess.check_output(command, env=self.get_environment(), text=True).strip()
 
+    def create_writer_config(self, directory, *options):
+        """Returns a configuration in `directory` whose new token has the name of that file's stem."""
+        name = f"writer-{uuid.uuid4()}"
+        config = directory / f"{name}.toml"
+        self.run_command("token", "create", name, "--role", "writer", "--output", config, *options)
+        return config
+
     def replace_token(self):
         """Writes a new token to the client configuration, revokes the old one and returns the new."""
         token = self.run_command("token", "create", "replacement", "--role", "admin")

@@ -24,8 +24,8 @@ pub use data_usage::{
 pub use fsck::{FileDamage, FsckReport, verify_path};
 pub use node_status::NodeStatus;
 pub use operations::{
-    change_node, create_token, declare_disks_lost, fetch_settings, find_node, find_node_with_name,
-    list_tokens, revoke_token, update_settings,
+    change_node, create_restricted_token, create_token, declare_disks_lost, fetch_settings,
+    find_node, find_node_with_name, list_tokens, revoke_token, update_settings,
 };
 pub use path_status::{
     FileSummary, PathKind, PathStatus, describe_path, get_path_status, list_directory,

@@ -7,6 +7,7 @@ use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesOrdered;
 use piecelog_client::{Client, ErrorKind, Result, classify_failed_change};
+use piecelog_proto::access::TokenScope;
 use piecelog_proto::cluster::{ClusterMap, ClusterSettings, Endpoint};
 use piecelog_proto::membership::{
     AdminChange, AdminRevision, ApplyAdminChange, ChangeNode, CreateToken, ListTokens, NodeChange,
@@ -150,8 +151,20 @@ pub async fn create_token(
     role: Role,
     lifetime: Option<Duration>,
 ) -> Result<Secret> {
+    create_restricted_token(client, name, role, lifetime, TokenScope::default()).await
+}
+
+/// Like [`create_token`], for a token that `scope` restricts unless it is the default.
+pub async fn create_restricted_token(
+    client: &Client,
+    name: String,
+    role: Role,
+    lifetime: Option<Duration>,
+    scope: TokenScope,
+) -> Result<Secret> {
+    let scope = Some(scope).filter(|scope| *scope != TokenScope::default());
     let id = client.router().pool().environment().generate_random();
-    Ok(send_change(client, &CreateToken { id, name, role, lifetime }).await?.into())
+    Ok(send_change(client, &CreateToken { id, name, role, lifetime, scope }).await?.into())
 }
 
 pub async fn list_tokens(client: &Client) -> Result<Vec<TokenInfo>> {

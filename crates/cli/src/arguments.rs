@@ -7,7 +7,8 @@ use std::time::Duration;
 use anyhow::Result;
 use clap::{Args, Parser};
 use piecelog_client::{
-    Client, ClientOptions, Environment, describe_current_process, find_config_path, load_config,
+    Client, ClientOptions, Environment, describe_current_process, find_config_path, get_host_name,
+    load_config,
 };
 pub use piecelog_proto::duration::parse_duration;
 pub use piecelog_proto::size::parse_size;
@@ -55,6 +56,7 @@ impl GlobalOptions {
         let defaults = ClientOptions::default();
         ClientOptions {
             name: describe_current_process(),
+            host_name: get_host_name(),
             config_path: find_config_path(self.config.as_deref()).ok(),
             timeout: self.timeout.unwrap_or(defaults.timeout),
             ..defaults

@@ -46,6 +46,8 @@ impl Client {
     ) -> Result<Self> {
         let pool_options = PoolOptions {
             min_relay_node_count: options.min_relay_node_count,
+            host_name: options.host_name.clone(),
+            checks_modes: options.checks_modes,
             ..Default::default()
         };
         let pool = ConnectionPool::new(environment, &access, pool_options)?;

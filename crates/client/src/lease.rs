@@ -4,10 +4,12 @@
 //! operation releases its pieces and pins (I6). The next request carries the settlement.
 
 mod table;
+mod upload_capability;
 
 use std::mem;
 use std::sync::Arc;
 
+use piecelog_proto::access::Capability;
 use piecelog_proto::limits::MAX_SETTLED_RANGES;
 use piecelog_proto::log::{LeaseHandle, LeaseSecret, RenewLease, RequestHeader, SettledSequences};
 use piecelog_proto::{
@@ -78,6 +80,8 @@ pub(crate) struct Lease {
     pub(crate) id: LeaseId,
     /// Writes before this time upload their data, because the group has declined an inline write.
     pub(crate) inline_retry_time: Mutex<Option<Instant>>,
+    /// With the ID of the token that has requested it.
+    upload_capability: Mutex<Option<(u64, Capability)>>,
     secret: Option<LeaseSecret>,
     router: ClusterRouter,
     state: Mutex<State>,
@@ -112,6 +116,7 @@ impl Lease {
             group,
             id,
             inline_retry_time,
+            upload_capability: Mutex::default(),
             secret,
             router,
             state,

@@ -43,7 +43,7 @@ pub use locks::{LockHolder, RangeRequest, RequiredLocks, SavedHolder};
 pub use namespace::{DirectoryEntry, NamespaceWatch};
 pub use namespace_cache::NamespaceCache;
 pub use observations::Observations;
-pub use options::{ClientOptions, MAX_TIMEOUT, describe_current_process};
+pub use options::{ClientOptions, MAX_TIMEOUT, describe_current_process, get_host_name};
 pub use piecelog_proto::cluster::RetentionPolicy;
 pub use piecelog_proto::log::locks::{Lock, LockKind, LockMode};
 pub use piecelog_proto::log::{CommitResult, FileStatus, VersionSelector};

@@ -326,7 +326,7 @@ impl Client {
 
     async fn wait_for_events(&self, after_revision: u64) -> Result<WatchResult> {
         let poll_timeout = self.session.get_poll_timeout();
-        let request = WatchNamespace { after_revision, poll_timeout };
+        let mut request = WatchNamespace { after_revision, poll_timeout };
         loop {
             let deadline = self.session.compute_deadline() + poll_timeout;
             let result = self.router().poll_group(GroupId::ROOT, &request, deadline).await;
@@ -334,6 +334,10 @@ impl Client {
                 matches!(&result, Ok(WatchResult::Events { events, .. }) if events.is_empty());
             if !is_empty && !should_repeat_poll(&result, deadline, None) {
                 return Ok(result?);
+            }
+            // A restricted token gets no events of the revisions that concern only other paths.
+            if let Ok(WatchResult::Events { revision, .. }) = result {
+                request.after_revision = revision;
             }
         }
     }

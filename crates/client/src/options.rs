@@ -16,6 +16,10 @@ pub const MAX_TIMEOUT: Duration = Duration::from_secs(365 * 24 * 3600);
 pub struct ClientOptions {
     /// Names the client as the holder of its pins in `piecelog status`.
     pub name: String,
+    /// Names the machine in audit records and load reports.
+    pub host_name: String,
+    /// See [`PoolOptions::checks_modes`].
+    pub checks_modes: bool,
     /// The configuration file, from [`crate::find_config_path`]. The client reads it again every 5 s,
     /// and adopts new seeds, CA certificates and tokens.
     pub config_path: Option<PathBuf>,
@@ -50,6 +54,8 @@ impl Default for ClientOptions {
     fn default() -> Self {
         Self {
             name: String::new(),
+            host_name: String::new(),
+            checks_modes: false,
             config_path: None,
             timeout: Duration::from_secs(60),
             piece_bytes: 1 << 20,
@@ -109,8 +115,11 @@ impl ClientOptions {
 
 /// Returns the host name, the process ID and the program name, for [`ClientOptions::name`].
 pub fn describe_current_process() -> String {
-    let system = rustix::system::uname();
     let program = env::current_exe().unwrap_or_default();
     let program_name = program.file_name().unwrap_or_default().display();
-    format!("{} {} {program_name}", system.nodename().to_string_lossy(), process::id())
+    format!("{} {} {program_name}", get_host_name(), process::id())
+}
+
+pub fn get_host_name() -> String {
+    rustix::system::uname().nodename().to_string_lossy().into()
 }

@@ -12,6 +12,7 @@ mod inline_data;
 mod layout;
 mod overlay;
 mod pin;
+mod planned;
 mod snapshot;
 mod verification;
 mod window;
@@ -230,7 +231,8 @@ impl File {
                 Err(error) => error,
             };
             corrupt_attempt_count += u32::from(error.kind == ErrorKind::Corruption);
-            if error.kind == ErrorKind::PermissionDenied
+            // Cached extents lack the capabilities that a replaced token may need.
+            if (error.kind == ErrorKind::PermissionDenied && was_resolved_again)
                 || corrupt_attempt_count == MAX_CORRUPT_ATTEMPT_COUNT
             {
                 return Err(error);

@@ -22,6 +22,7 @@ use crate::error::{HttpError, HttpResult};
 use crate::file_request::{FileRequest, Parameters, build_version_query};
 use crate::origin::get_origin;
 use crate::pins::MAX_URL_TTL;
+use crate::restricted_sessions::Session;
 use crate::sampler::{HotFile, Sample};
 use crate::server::Connection;
 use crate::state::SharedState;
@@ -52,18 +53,18 @@ pub(crate) async fn get_data_usage(State(state): State<SharedState>) -> Json<Dat
 }
 
 pub(crate) async fn list_directory(
-    State(state): State<SharedState>,
+    Extension(session): Extension<Session>,
     request: FileRequest,
 ) -> HttpResult<Json<Vec<PathStatus>>> {
-    Ok(Json(piecelog_admin::list_directory(&state.client, &request.path, true).await?))
+    Ok(Json(piecelog_admin::list_directory(&session.client, &request.path, true).await?))
 }
 
 pub(crate) async fn get_path_status(
-    State(state): State<SharedState>,
+    Extension(session): Extension<Session>,
     request: FileRequest,
 ) -> HttpResult<Json<PathStatus>> {
-    let summarize = |key| summarize_version(&state.client, key, request.selector.clone());
-    Ok(Json(describe_path(&request.path, request.run_on_file(&state.client, summarize).await)?))
+    let summarize = |key| summarize_version(&session.client, key, request.selector.clone());
+    Ok(Json(describe_path(&request.path, request.run_on_file(&session.client, summarize).await)?))
 }
 
 #[derive(Deserialize)]
@@ -73,7 +74,7 @@ pub(crate) struct HistoryParameters {
 }
 
 pub(crate) async fn list_versions(
-    State(state): State<SharedState>,
+    Extension(session): Extension<Session>,
     request: FileRequest,
     Parameters(HistoryParameters { before, count }): Parameters<HistoryParameters>,
 ) -> HttpResult<Json<Vec<VersionSummary>>> {
@@ -82,7 +83,7 @@ pub(crate) async fn list_versions(
         let message = format!("count {count} exceeds the limit {MAX_PAGE_ITEMS}");
         return Err(HttpError::from_bad_request(message));
     }
-    let client = &state.client;
+    let client = &session.client;
     let list = |key| async move {
         client.attach_file(key, 0).list_versions(before.map(Version), count).await
     };
@@ -90,10 +91,10 @@ pub(crate) async fn list_versions(
 }
 
 pub(crate) async fn list_tags(
-    State(state): State<SharedState>,
+    Extension(session): Extension<Session>,
     request: FileRequest,
 ) -> HttpResult<Json<Vec<TagSummary>>> {
-    let client = &state.client;
+    let client = &session.client;
     let list = |key| async move { list_tag_summaries(&client.attach_file(key, 0)).await };
     Ok(Json(request.run_on_file(client, list).await?))
 }
@@ -110,10 +111,10 @@ pub(crate) struct FragmentMap {
 }
 
 pub(crate) async fn sample_fragments(
-    State(state): State<SharedState>,
+    Extension(session): Extension<Session>,
     request: FileRequest,
 ) -> HttpResult<Json<FragmentMap>> {
-    let (client, selector) = (&state.client, &request.selector);
+    let (client, selector) = (&session.client, &request.selector);
     let pin = |key| async move { client.attach_file(key, 0).pin(selector.clone()).await };
     let snapshot = request.run_on_version(client, pin).await?;
     let stride_bytes =
@@ -145,6 +146,7 @@ pub(crate) struct SignedUrls {
 pub(crate) async fn sign_urls(
     State(state): State<SharedState>,
     Extension(connection): Extension<Arc<Connection>>,
+    Extension(session): Extension<Session>,
     Extension(claims): Extension<TokenClaims>,
     request: FileRequest,
     Parameters(SignParameters { ttl }): Parameters<SignParameters>,
@@ -156,7 +158,7 @@ pub(crate) async fn sign_urls(
         return Err(HttpError::from_bad_request(format!("ttl {ttl:?} exceeds {MAX_URL_TTL:?}")));
     }
     let origin = get_origin(&headers, connection.scheme)?;
-    let (key, _) = state.pins.pin_version(&state.client, &request, ttl).await?;
+    let (key, _) = session.pins.pin_version(&session.client, &request, ttl).await?;
     let expiry_unix_seconds = (state.get_unix_ms() + ttl.as_millis() as u64).div_ceil(1000);
     let sign = |prefix: &str, query| {
         let url = state.create_signer().sign_url(
@@ -167,10 +169,15 @@ pub(crate) async fn sign_urls(
         );
         format!("{origin}{url}")
     };
-    let events_query = match &request.selector {
+    let mut events_query = match &request.selector {
         VersionSelector::Tag(pattern) => vec![("version".to_owned(), pattern.clone())],
         _ => Vec::new(),
     };
+    // The gateway's own token serves a signed URL, so it must not follow the path to another file.
+    if claims.is_restricted {
+        let pairs = build_version_query(request.cluster_id, key).into_iter();
+        events_query.extend(pairs.filter(|(name, _)| name != "version"));
+    }
     Ok(Json(SignedUrls {
         url: sign("/files", build_version_query(request.cluster_id, key)),
         events_url: sign("/api/events", events_query),

@@ -8,6 +8,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
+use axum::Extension;
 use axum::body::Body;
 use axum::extract::State;
 use axum::http::header::{self, HeaderName, HeaderValue};
@@ -25,6 +26,7 @@ use piecelog_client::{Bytes, Snapshot, Version};
 use crate::downloads::Part;
 use crate::error::{HttpError, HttpResult};
 use crate::file_request::{FileRequest, format_version_id};
+use crate::restricted_sessions::Session;
 use crate::state::{GatewayState, SharedState};
 use crate::token_claims::TokenClaims;
 
@@ -37,10 +39,11 @@ const MUTABLE_RANGE_REASON: &str =
 
 pub(crate) async fn serve_file(
     State(state): State<SharedState>,
+    Extension(session): Extension<Session>,
     file: FileRequest,
     request: Parts,
 ) -> HttpResult<Response> {
-    let (key, snapshot) = state.pins.pin_version(&state.client, &file, Duration::ZERO).await?;
+    let (key, snapshot) = session.pins.pin_version(&session.client, &file, Duration::ZERO).await?;
     let etag = format!("\"{}\"", format_version_id(file.cluster_id, key));
     let etag = etag.parse().expect("the ETag is valid");
     let mut response = if file.get_version_key().is_some() {

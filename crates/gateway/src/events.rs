@@ -1,5 +1,6 @@
 //! `GET /api/events/PATH`: one server-sent event per version.
 
+use axum::Extension;
 use axum::extract::State;
 use axum::http::{HeaderMap, Uri};
 use axum::response::IntoResponse;
@@ -14,6 +15,7 @@ use serde::Deserialize;
 use crate::authentication::wait_for_revocation;
 use crate::error::{HttpError, HttpResult};
 use crate::file_request::{FileRequest, Parameters, format_version_id};
+use crate::restricted_sessions::Session;
 use crate::signature::SignedUrl;
 use crate::state::SharedState;
 
@@ -24,6 +26,7 @@ pub(crate) struct EventParameters {
 
 pub(crate) async fn stream_events(
     State(state): State<SharedState>,
+    Extension(Session { client, .. }): Extension<Session>,
     request: FileRequest,
     Parameters(EventParameters { after }): Parameters<EventParameters>,
     uri: Uri,
@@ -31,7 +34,7 @@ pub(crate) async fn stream_events(
 ) -> HttpResult<impl IntoResponse> {
     // A signature permits only its own path, in which anyone who may write there could put a link.
     let is_signed = SignedUrl::parse(&uri).is_some();
-    let client = if is_signed { state.client.refuse_links() } else { state.client.clone() };
+    let client = if is_signed { client.refuse_links() } else { client };
     let file = request.open_file(&client).await?;
     let (key, cluster_id) = (file.key(), request.cluster_id);
     let last_event_id = headers.get("last-event-id").and_then(|id| id.to_str().ok());

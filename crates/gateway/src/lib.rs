@@ -19,6 +19,7 @@ mod origin;
 mod pins;
 #[cfg(test)]
 mod replaced_path_tests;
+mod restricted_sessions;
 mod routes;
 mod sampler;
 mod server;

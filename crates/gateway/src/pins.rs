@@ -41,6 +41,11 @@ impl PinTable {
         Self { pin_duration, max_pin_count, pins: Mutex::default() }
     }
 
+    /// Returns an empty table with the same limits.
+    pub(crate) fn create_sibling(&self) -> Self {
+        Self::new(self.pin_duration, self.max_pin_count)
+    }
+
     /// Resolves `request`, and keeps its version pinned for `url_ttl` plus the pin duration.
     pub(crate) async fn pin_version(
         &self,

@@ -3,7 +3,6 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::extract::State;
 use piecelog_client::{Client, ClientOptions, File, NewTag, VersionSelector};
 use piecelog_server::{ClusterSpec, Node, NodeConfig, NodeOptions, generate_cluster_configs};
 use piecelog_sim_platform::Simulation;
@@ -98,7 +97,10 @@ fn a_listing_omits_a_tag_that_its_file_got_after_a_replacement() {
             publish_file(publisher, "second").await;
             add_tag(&old_file, "late").await;
         };
-        let (tags, ()) = futures::join!(list_tags(State(state), request), replace_file);
+        let (tags, ()) = futures::join!(
+            list_tags(axum::Extension(state.get_own_session()), request),
+            replace_file
+        );
         let names: Vec<_> = tags.unwrap().0.into_iter().map(|tag| tag.name).collect();
         assert_eq!(names, ["second"]);
     });

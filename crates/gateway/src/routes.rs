@@ -9,7 +9,7 @@ use axum::response::Response;
 use axum::routing::get;
 use tower_http::cors::{AllowHeaders, Any, CorsLayer};
 
-use crate::authentication::require_credentials;
+use crate::authentication::{require_file_credentials, require_unrestricted_credentials};
 use crate::error::HttpError;
 use crate::failed_transfer::fail_error_transfer;
 use crate::state::SharedState;
@@ -24,7 +24,7 @@ pub(crate) fn build_router(state: SharedState) -> Router {
         .allow_methods([Method::GET, Method::HEAD])
         .allow_headers(AllowHeaders::mirror_request())
         .expose_headers(Any);
-    Router::new()
+    let file_routes = Router::new()
         .route("/files/{*path}", get(content::serve_file))
         .route("/api/list/", get(api::list_directory))
         .route("/api/list/{*path}", get(api::list_directory))
@@ -35,6 +35,8 @@ pub(crate) fn build_router(state: SharedState) -> Router {
         .route("/api/fragments/{*path}", get(api::sample_fragments))
         .route("/api/events/{*path}", get(events::stream_events))
         .route("/api/sign/{*path}", get(api::sign_urls))
+        .layer(from_fn_with_state(state.clone(), require_file_credentials));
+    Router::new()
         .route("/api/status", get(api::get_cluster_status))
         .route("/api/activity", get(api::get_activity))
         .route("/api/hot-files", get(api::list_hot_files))
@@ -43,7 +45,8 @@ pub(crate) fn build_router(state: SharedState) -> Router {
         .fallback(async || {
             HttpError::new(StatusCode::NOT_FOUND, "unknown URL; files are at /files/PATH")
         })
-        .layer(from_fn_with_state(state.clone(), require_credentials))
+        .layer(from_fn_with_state(state.clone(), require_unrestricted_credentials))
+        .merge(file_routes)
         .layer(from_fn(fail_error_transfer))
         .route("/health", get(async || "live\n"))
         .merge(dashboard::build_router())

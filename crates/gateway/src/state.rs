@@ -10,6 +10,7 @@ use crate::cached::Cached;
 use crate::downloads::DownloadLimits;
 use crate::metrics::RequestMetrics;
 use crate::pins::PinTable;
+use crate::restricted_sessions::{RestrictedSessions, Session};
 use crate::sampler::{HotFile, SAMPLE_INTERVAL, Sampler};
 use crate::signature::UrlSigner;
 use crate::token_cache::TokenCache;
@@ -21,7 +22,8 @@ pub(crate) type SharedState = Arc<GatewayState>;
 
 pub(crate) struct GatewayState {
     pub(crate) client: Client,
-    pub(crate) pins: PinTable,
+    pub(crate) pins: Arc<PinTable>,
+    pub(crate) restricted_sessions: RestrictedSessions,
     pub(crate) downloads: DownloadLimits,
     pub(crate) tokens: TokenCache,
     pub(crate) sampler: Sampler,
@@ -35,7 +37,8 @@ impl GatewayState {
         Self {
             tokens: TokenCache::new(client.router().clone()),
             client,
-            pins: PinTable::new(pin_duration, max_pin_count),
+            pins: Arc::new(PinTable::new(pin_duration, max_pin_count)),
+            restricted_sessions: RestrictedSessions::default(),
             downloads: DownloadLimits::new(),
             sampler: Sampler::default(),
             hot_files: Cached::new(SAMPLE_INTERVAL),
@@ -55,6 +58,10 @@ impl GatewayState {
         }
     }
 
+    pub(crate) fn get_own_session(&self) -> Session {
+        Session { client: self.client.clone(), pins: self.pins.clone() }
+    }
+
     pub(crate) fn get_unix_ms(&self) -> u64 {
         self.client.router().pool().environment().get_unix_ms()
     }
@@ -63,6 +70,7 @@ impl GatewayState {
         loop {
             tokio::time::sleep(EXPIRY_INTERVAL).await;
             self.pins.remove_expired();
+            self.restricted_sessions.remove_expired();
         }
     }
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use piecelog_client::{Client, ClientOptions, ClusterAccess, Environment, ErrorKind, Result};
 use piecelog_proto::format_error;
-use piecelog_rpc::{ClusterRouter, Secret};
+use piecelog_rpc::{ClusterRouter, MAX_TOKEN_BYTES, Secret};
 use ring::digest::{SHA256, digest};
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
@@ -17,12 +17,11 @@ const VERIFICATION_TIMEOUT: Duration = Duration::from_secs(10);
 /// Bounds the handshakes that requests with invalid tokens cause on the nodes.
 const MAX_CONCURRENT_VERIFICATIONS: usize = 8;
 const MAX_SEED_COUNT: usize = 8;
-const MAX_TOKEN_BYTES: usize = 1024;
 
 /// Tokens are compared by their hashes, so that the time of a comparison reveals nothing.
-type TokenHash = [u8; 32];
+pub(crate) type TokenHash = [u8; 32];
 
-fn compute_hash(token: &Secret) -> TokenHash {
+pub(crate) fn compute_hash(token: &Secret) -> TokenHash {
     let hash = digest(&SHA256, token.as_str().as_bytes());
     hash.as_ref().try_into().expect("a SHA-256 digest has 32 bytes")
 }
@@ -104,10 +103,13 @@ impl TokenCache {
         nodes.iter().take(MAX_SEED_COUNT).map(|node| node.address.to_string()).collect()
     }
 
+    pub(crate) fn build_access(&self, token: Secret) -> ClusterAccess {
+        let access = ClusterAccess::clone(&self.router.pool().get_access());
+        ClusterAccess { token, seeds: self.list_current_seeds(), ..access }
+    }
+
     async fn connect_with_token(&self, token: Secret, timeout: Duration) -> Result<()> {
-        let mut access = ClusterAccess::clone(&self.router.pool().get_access());
-        access.token = token;
-        access.seeds = self.list_current_seeds();
+        let access = self.build_access(token);
         let options = ClientOptions { timeout, ..ClientOptions::default() };
         Client::connect(Environment::from_current_runtime(), access, options).await.map(drop)
     }

@@ -8,30 +8,29 @@ use futures::future::join_all;
 use futures::{StreamExt, stream};
 use piecelog_client::{GroupId, Result};
 use piecelog_proto::cluster::ClusterEpoch;
-use piecelog_proto::{Role, codec, format_error};
-use piecelog_rpc::ClusterRouter;
-use ring::digest::SHA256_OUTPUT_LEN;
+use piecelog_proto::format_error;
+use piecelog_rpc::{ClusterRouter, Secret};
 use tokio::time::{Instant, sleep};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(400);
 const POLL_TIMEOUT: Duration = Duration::from_secs(2);
 
-/// What can end the access of an authenticated request. The node token has none of the fields.
+/// What can limit or end the access of an authenticated request. The node token has none of the fields.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct TokenClaims {
     pub(crate) id: Option<u64>,
     pub(crate) expires_unix_ms: Option<u64>,
     pub(crate) epoch: Option<ClusterEpoch>,
+    pub(crate) is_restricted: bool,
 }
 
 impl TokenClaims {
     /// Does not verify the signature of `token`, for which only nodes have the key.
-    pub(crate) fn parse_token(token: &str) -> Option<Self> {
-        let bytes = hex::decode(token.trim().strip_prefix("pl_")?).ok()?;
-        let (mut claims, _) = bytes.split_last_chunk::<SHA256_OUTPUT_LEN>()?;
-        let (id, _, expires_unix_ms): (u64, Role, _) = codec::compact::take(&mut claims).ok()?;
-        let epoch = codec::compact::decode(claims).unwrap_or_default();
-        Some(Self { id: Some(id), expires_unix_ms, epoch: Some(epoch) })
+    pub(crate) fn parse_token(token: &Secret) -> Option<Self> {
+        let claims = piecelog_rpc::TokenClaims::decode_unverified(token)?;
+        let piecelog_rpc::TokenClaims { id, expires_unix_ms, epoch, .. } = claims;
+        let is_restricted = claims.get_scope().is_some();
+        Some(Self { id: Some(id), expires_unix_ms, epoch: Some(epoch), is_restricted })
     }
 
     pub(crate) fn check_validity(self, router: &ClusterRouter) -> Result<()> {

@@ -77,6 +77,7 @@ impl Benchmark {
         let open_lease = |_| {
             state
                 .apply(Command::OpenLease {
+                    caller: None,
                     client: String::new(),
                     secret: None,
                     retry_timeout: Duration::ZERO,
@@ -242,6 +243,7 @@ impl Benchmark {
 
     fn pin_latest_version(&mut self) {
         self.time_command(Command::OpenLease {
+            caller: None,
             client: String::new(),
             secret: None,
             retry_timeout: Duration::ZERO,

@@ -61,7 +61,9 @@ impl Group {
         state.apply(Command::RaiseFeatureLevel { level: piecelog_proto::FORMAT_VERSION }).unwrap();
         for _ in 0..WORKER_COUNT {
             let (client, retry_timeout) = (String::new(), Duration::ZERO);
-            state.apply(Command::OpenLease { client, secret: None, retry_timeout }).unwrap();
+            state
+                .apply(Command::OpenLease { caller: None, client, secret: None, retry_timeout })
+                .unwrap();
         }
         let file_bytes = arguments.file_size.0;
         let file_count = (arguments.size.0 / arguments.group_count).div_ceil(file_bytes);

@@ -4,9 +4,11 @@
 //! because replicas and restarts replay it. A changed rule therefore needs a new level.
 
 use std::ops::RangeInclusive;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use piecelog_proto::access::Caller;
 use piecelog_proto::cluster::{CounterSkip, RetentionPolicy};
 use piecelog_proto::codec::compact;
 use piecelog_proto::gateway::AddTimedPin;
@@ -52,6 +54,9 @@ pub enum Command {
         secret: Option<LeaseSecret>,
         #[serde(default)]
         retry_timeout: Duration,
+        /// `None` for the lease of a node.
+        #[serde(skip_serializing_if = "Option::is_none")]
+        caller: Option<Arc<Caller>>,
     },
     /// Fails with `LeaseEnded` unless the lease is active.
     SettleLease {

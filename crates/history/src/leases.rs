@@ -13,6 +13,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use imbl::OrdSet;
+use piecelog_proto::access::Caller;
 use piecelog_proto::limits::MAX_NAME_BYTES;
 use piecelog_proto::log::{LeaseHandle, LeaseSecret};
 use piecelog_proto::reclamation::PieceState;
@@ -52,6 +53,9 @@ pub(crate) struct Lease {
     pub locked_files: OrdSet<FileId>,
     /// The client's description of itself.
     pub client: Arc<str>,
+    /// Who has opened the lease, without the scope of the token.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub caller: Option<Arc<Caller>>,
     /// The results are kept for at least this long after the end of the lease.
     #[serde(default)]
     pub retry_timeout_ms: u32,
@@ -164,6 +168,7 @@ impl LeaseTable {
         secret: Option<LeaseSecret>,
         renewal_ms: Option<u64>,
         retry_timeout: Duration,
+        caller: Option<Arc<Caller>>,
     ) -> LeaseId {
         let client = client[..client.floor_char_boundary(MAX_NAME_BYTES)].into();
         let retry_timeout_ms = retry_timeout.min(MAX_RESULT_RETENTION).as_millis() as u32;
@@ -171,7 +176,7 @@ impl LeaseTable {
         self.active_count += 1;
         self.by_id.insert(
             self.last_id.0,
-            Lease { client, secret, renewal_ms, retry_timeout_ms, ..Lease::default() },
+            Lease { client, caller, secret, renewal_ms, retry_timeout_ms, ..Lease::default() },
         );
         self.last_id
     }

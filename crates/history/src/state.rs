@@ -128,8 +128,8 @@ impl LogState {
             Command::RecordRename { revision } => self.record_rename(revision),
             Command::CloseTags(request) => self.close_tags(request)?,
             Command::SetLeaseTimeout(timeout) => self.context.leases.timeout = Some(timeout),
-            Command::OpenLease { client, secret, retry_timeout } => {
-                return Ok(self.open_lease(&client, secret, retry_timeout));
+            Command::OpenLease { client, secret, retry_timeout, caller } => {
+                return Ok(self.open_lease(&client, secret, retry_timeout, caller));
             }
             Command::Commit(request) => return self.apply_commit(&request),
             Command::CommitInline(request) => return self.apply_inline_commit(request),
@@ -189,6 +189,10 @@ impl LogState {
             self.update_stored_file(id, File::delete_content);
             self.context.file_count -= 1;
         }
+    }
+
+    pub fn is_deleted(&self, id: FileId) -> bool {
+        self.tombstones.contains(&id.0)
     }
 
     fn is_allocated(&self, id: FileId) -> bool {

@@ -6,6 +6,7 @@
 use std::sync::Arc;
 
 use piecelog_history::{Command, Output};
+use piecelog_proto::access::Caller;
 use piecelog_proto::gateway::AddTimedPin;
 use piecelog_proto::limits::MAX_NAME_BYTES;
 use piecelog_proto::log::inline::StorePack;
@@ -153,7 +154,10 @@ fn open_lease(group: Arc<LogGroup>, request: OpenLease, responder: Responder<Ope
         return responder.respond(Err(error.into()));
     }
     client.truncate(client.floor_char_boundary(MAX_NAME_BYTES));
-    let command = Command::OpenLease { client, secret, retry_timeout };
+    let remove_scope =
+        |caller: &Arc<Caller>| Caller { scope: None, ..Caller::clone(caller) }.into();
+    let caller = responder.peer().get_caller().map(remove_scope);
+    let command = Command::OpenLease { client, secret, retry_timeout, caller };
     group.clone().submit_command(command, Urgency::Immediate, move |result| {
         let lease = result.and_then(LeaseId::from_output);
         responder.respond(lease.inspect(|&id| group.track_lease(LeaseHandle { id, secret })));

@@ -1,9 +1,10 @@
 //! This node's replica of one log group, with the unreplicated state that serves it.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
+use piecelog_client::Client;
 use piecelog_compactor::{Scheduler, SchedulerOptions};
 use piecelog_proto::RpcError;
 use piecelog_proto::cluster::ClusterSettings;
@@ -17,6 +18,7 @@ use super::LogMachine;
 use super::admission::Admission;
 use super::commits::SteppedCommits;
 use super::dead_chunk_queue::DeadChunkQueue;
+use super::file_permissions::PermissionCache;
 use super::inline_writes::InlineAdmission;
 use super::leader::LeaderState;
 use super::long_polls::Subscriptions;
@@ -33,6 +35,9 @@ pub(super) struct LogGroup {
     pub admission: Admission,
     pub stepped_commits: SteppedCommits,
     pub path_changes: PathChanges,
+    pub permission_cache: PermissionCache,
+    /// Reads packs for restricted tokens.
+    pub pack_reader: OnceLock<Client>,
     pub inline_admission: Mutex<InlineAdmission>,
     /// Notified after each inline commit, which may have filled a pack.
     pub inline_commits: Notify,
@@ -67,6 +72,8 @@ impl LogGroup {
             admission: Admission::default(),
             stepped_commits: SteppedCommits::default(),
             path_changes: PathChanges::default(),
+            permission_cache: PermissionCache::default(),
+            pack_reader: OnceLock::new(),
             inline_admission: Mutex::default(),
             inline_commits: Notify::new(),
             query_threads,

@@ -6,10 +6,12 @@
 
 mod activity;
 mod admission;
+mod capabilities;
 mod commands;
 mod commits;
 mod dead_chunk_queue;
 mod delegations;
+mod file_permissions;
 mod group;
 mod index_changes;
 mod inline_writes;
@@ -31,6 +33,7 @@ use std::sync::Arc;
 
 use parking_lot::RwLock;
 use piecelog_compactor::SchedulerOptions;
+use piecelog_proto::access::{AccessRule, find_access_rule};
 use piecelog_proto::log::{CommitRequest, GetLogStatus, LogGroupStatus};
 use piecelog_proto::{GroupId, Request, RpcError};
 use piecelog_raft::Replica;
@@ -75,6 +78,7 @@ impl LogService {
         let mut routes = GroupRoutes { service: self, router };
         routes.add_commands();
         routes.add_handler(stale_reads::record_rename, |request| request.group);
+        routes.add_handler(capabilities::get_upload_capability, |request| request.group);
         routes.add_queries();
         routes.add_long_polls();
         routes.add_pin_requests();
@@ -119,6 +123,7 @@ impl GroupRoutes<'_> {
         handler: impl Fn(Arc<LogGroup>, R, Responder<R>) + Send + Sync + 'static,
         get_group_id: fn(&R) -> GroupId,
     ) {
+        let handler = Arc::new(handler);
         self.router.add_handler(self.service, move |service, request, _, mut responder| {
             match service.get_group(get_group_id(&request)) {
                 Some(group) => match group
@@ -131,7 +136,7 @@ impl GroupRoutes<'_> {
                         if R::METHOD != CommitRequest::METHOD {
                             responder.set_revision_source(group.tag_revision.clone());
                         }
-                        handler(group, request, responder)
+                        run_if_permitted(&handler, group, request, responder)
                     }
                     Err(error) => responder.respond(Err(error)),
                 },
@@ -155,4 +160,28 @@ impl GroupRoutes<'_> {
         };
         self.add_handler(spawn_handler, get_group_id);
     }
+}
+
+/// Runs `handler` unless the request names a file to which a restricted token lacks the access.
+fn run_if_permitted<R: Request>(
+    handler: &Arc<impl Fn(Arc<LogGroup>, R, Responder<R>) + Send + Sync + 'static>,
+    group: Arc<LogGroup>,
+    request: R,
+    responder: Responder<R>,
+) {
+    if let Some(client) = responder.peer().get_restricted_client()
+        && let Some(AccessRule::File(file, access)) = find_access_rule(&request)
+        && !group.has_cached_permission(client, file, access)
+    {
+        let (handler, client) = (handler.clone(), client.clone());
+        let environment = group.context.environment.clone();
+        let task = environment.spawn(async move {
+            match group.check_file_access(&client, file, access).await {
+                Ok(()) => handler(group, request, responder),
+                Err(error) => responder.respond(Err(error)),
+            }
+        });
+        return task.detach();
+    }
+    handler(group, request, responder)
 }

@@ -40,6 +40,7 @@ struct Query<R: Request> {
     is_from_node: bool,
     /// Follows the quorum check of a request that may need the buffered writes of a delegation.
     check_delegation: fn(&LogState, &R) -> Result<(), RpcError>,
+    send_response: fn(Arc<LogGroup>, R, R::Response, Responder<R>),
 }
 
 impl<R: Request> Query<R> {
@@ -50,6 +51,7 @@ impl<R: Request> Query<R> {
             on_success: |_, _, _, _| {},
             is_from_node: false,
             check_delegation: |_, _| Ok(()),
+            send_response: |_, _, response, responder| responder.respond(Ok(response)),
         }
     }
 
@@ -124,9 +126,18 @@ impl LogGroup {
             match result
                 .and_then(|()| (query.check_delegation)(&self.replica.read_state(), &request))
             {
-                Ok(()) => self.evaluate_query(request, query, |_, _, _, result| {
-                    responder.respond(result.map_err(RpcError::from));
-                }),
+                Ok(()) => {
+                    self.evaluate_query(
+                        request,
+                        query,
+                        |group, request, query, result| match result {
+                            Ok(response) => {
+                                (query.send_response)(group, request, response, responder)
+                            }
+                            Err(error) => responder.respond(Err(error.into())),
+                        },
+                    )
+                }
                 Err(error) => responder.respond(Err(error)),
             }
         });
@@ -182,7 +193,7 @@ impl LogGroup {
             return self.answer_after_quorum_check(request, query, responder);
         }
         self.evaluate_query(request, query, |group, request, query, result| match result {
-            Ok(response) => responder.respond(Ok(response)),
+            Ok(response) => (query.send_response)(group, request, response, responder),
             Err(_) => group.answer_after_quorum_check(request, query, responder),
         });
     }
@@ -219,6 +230,7 @@ fn resolve_read(group: Arc<LogGroup>, request: ResolveRead, responder: Responder
             _ => Ok(()),
         },
         is_from_node,
+        send_response: super::capabilities::send_plan,
         evaluate: |state, request| {
             let plan = state.resolve_read(request.file.id, &request.selector, &request.ranges)?;
             if let VersionSelector::Number(version) = request.selector {

@@ -6,6 +6,7 @@ use piecelog_proto::namespace::{
 };
 use piecelog_proto::{FileKey, Result, RpcError};
 
+use crate::permissions::check_permission;
 use crate::tree::{ChangeContext, describe_existing_entry, validate_mode};
 use crate::{AppliedChange, ChangeProgress, Creation, Namespace, RecordedRevisions};
 
@@ -21,7 +22,7 @@ impl Namespace {
             return Ok(ChangeProgress::Applied(result?));
         }
         let request_id = request.request_id;
-        let context = ChangeContext { author: request.options.author, ..context };
+        let context = context.with_options(&request.options);
         let result = match self.apply_change(request, recorded, map, context) {
             Ok(ChangeProgress::Applied(applied)) => Ok(applied),
             Ok(progress) => return Ok(progress),
@@ -46,6 +47,7 @@ impl Namespace {
         {
             return Ok(ChangeProgress::Pending { file });
         }
+        check_permission(&self.tree, &change, &options)?;
         validate_mode(options.creation_mode)?;
         self.check_preconditions(&options.preconditions)?;
         if let Some(file) = self.find_blocking_file(&change) {

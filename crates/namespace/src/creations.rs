@@ -2,13 +2,14 @@
 //!
 //! The first allocates the file ID and records an intent. Once the log group has the history, the
 //! second links the inode, and only then does the change take effect. Both commands check the
-//! preconditions of the request.
+//! preconditions of the request, and its permission.
 
 use piecelog_proto::cluster::{ClusterMap, QUORUM_COUNT, REPLICA_COUNT};
-use piecelog_proto::namespace::{ChangeOptions, EntryKind, Inode, Location};
+use piecelog_proto::namespace::{ChangeOptions, EntryKind, Inode, Location, NamespaceChange};
 use piecelog_proto::{FileId, FileKey, GroupId, Result, Version, require};
 use serde::{Deserialize, Serialize};
 
+use crate::permissions::check_permission;
 use crate::tree::{ChangeContext, describe_existing_entry, describe_unexpected_directory};
 use crate::{ChangeProgress, FILE_COUNTER_BITS, Intent, Namespace};
 
@@ -65,9 +66,11 @@ impl Namespace {
             _ => return,
         };
         let Creation { request_id, location, options, .. } = &creation;
-        let context = ChangeContext { author: options.author, ..context };
+        let context = context.with_options(options);
         self.pending_locations.remove(location);
         // A rename may have taken the name, or moved a parent, since the creation began.
+        let change = NamespaceChange::CreateFile { location: location.clone(), exist_ok: false };
+        let result = result.and_then(|()| check_permission(&self.tree, &change, options));
         let result = result.and_then(|()| self.check_preconditions(&options.preconditions));
         let result = match result.and_then(|()| self.find_existing_file(&creation)).transpose() {
             Some(result) => {

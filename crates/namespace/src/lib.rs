@@ -11,6 +11,7 @@ mod deleted_files;
 mod feed;
 mod holds;
 mod legacy;
+mod permissions;
 mod preconditions;
 mod renames;
 mod replaced_files;
@@ -44,7 +45,7 @@ pub use self::snapshot::{NamespaceChunk, split_into_chunks};
 use self::spare_files::SpareFiles;
 pub use self::spare_files::{SPARE_FILE_TTL_MS, SpareOrder};
 use self::tree::ChangeContext;
-pub use self::tree::{DirectoryTree, InodeRecord};
+pub use self::tree::{DirectoryTree, InodeRecord, ScopedTree};
 
 /// A file ID is its log group's ID followed by a counter of this many bits. The IDs of a group are
 /// therefore dense, and its tombstones merge into few ranges.

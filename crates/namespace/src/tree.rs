@@ -10,6 +10,7 @@ mod backup_names;
 mod changes;
 mod file_listing;
 mod resolution;
+pub(crate) mod scoped;
 mod stored_inode;
 
 use std::iter::successors;
@@ -26,8 +27,11 @@ use piecelog_proto::path::{StorePath, is_temporary_name};
 use piecelog_proto::{Error, FileKey, GroupId, InodeId, Result, format_error, require};
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::attributes::SETGID_BIT;
 pub(crate) use self::changes::ChangeContext;
 use self::resolution::Resolution;
+use self::scoped::FormerEntry;
+pub use self::scoped::ScopedTree;
 pub(crate) use self::stored_inode::StoredInode;
 use crate::feed::Feed;
 use crate::get_inode_range;
@@ -73,6 +77,9 @@ pub struct DirectoryTree {
     revision: u64,
     #[serde(default)]
     pub(crate) feed: Feed,
+    /// An item for each file that has lost its last entry at feature level 4.
+    #[serde(default)]
+    former_entries: OrdMap<InodeId, FormerEntry>,
 }
 
 impl DirectoryTree {
@@ -87,6 +94,7 @@ impl DirectoryTree {
             last_inode_id: InodeId::ROOT,
             revision: FIRST_REVISION,
             feed: Feed::default(),
+            former_entries: OrdMap::new(),
         }
     }
 

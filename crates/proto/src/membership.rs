@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::access::TokenScope;
 use crate::cluster::{ClusterSettings, MapUpdate, Redundancy};
 use crate::{GroupId, NodeId, Role, define_methods};
 
@@ -115,6 +116,7 @@ pub struct CreateToken {
     pub role: Role,
     /// `None` creates a token that never expires.
     pub lifetime: Option<Duration>,
+    pub scope: Option<TokenScope>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -134,4 +136,5 @@ pub struct TokenInfo {
     pub created_unix_ms: u64,
     pub expires_unix_ms: Option<u64>,
     pub is_revoked: bool,
+    pub scope: Option<TokenScope>,
 }

@@ -80,7 +80,7 @@ impl EntryKind {
 pub struct Inode {
     pub id: InodeId,
     pub kind: EntryKind,
-    /// POSIX permission bits, which the store keeps but does not enforce.
+    /// POSIX permission bits. Servers enforce them only for a token with a UID.
     pub mode: u16,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub owner: Option<Owner>,
@@ -162,7 +162,7 @@ impl ModificationTime {
     }
 }
 
-/// Numeric IDs, which the store keeps but does not enforce.
+/// Numeric IDs. For a token with a UID, an inode without an owner belongs to UID 0 and GID 0.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Owner {
     pub user_id: u32,

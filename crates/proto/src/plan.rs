@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::access::Capability;
 use crate::codec::compact;
 use crate::{PieceId, StorageGroupId, StridedRange, Version};
 
@@ -34,7 +35,7 @@ pub struct PlanRun {
 /// Applying `runs` in order to zeros gives the requested bytes below `resolved_end` and `size`.
 /// Runs may extend beyond those bytes, where the result is meaningless. The piece of a run that
 /// later runs overwrite entirely may be reclaimed at any time.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReadPlan {
     pub version: Version,
     /// The file size at `version`.
@@ -46,4 +47,10 @@ pub struct ReadPlan {
     pub pieces: Vec<PieceLocation>,
     #[serde(with = "compact")]
     pub runs: Vec<PlanRun>,
+    /// One for each of `pieces` if the token is restricted, and otherwise empty.
+    #[serde(default, with = "compact", skip_serializing_if = "Vec::is_empty")]
+    pub capabilities: Vec<Capability>,
+    /// The ascending indexes of the `pieces` that are packs, which have bytes of other files.
+    #[serde(skip)]
+    pub pack_indexes: Vec<u32>,
 }

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
+use crate::access::Capability;
 use crate::checksum::ChunkChecksums;
 use crate::codec::{self, DecodeError, compact};
 use crate::shard::Shard;
@@ -32,6 +33,8 @@ pub struct UploadPart {
     pub cause: UploadCause,
     /// The description and the stripe checksums of a shard. `None` for a copy.
     pub shard: Option<(Shard, ChunkChecksums)>,
+    /// A restricted token needs the answer to [`crate::access::GetUploadCapability`].
+    pub capability: Option<Capability>,
 }
 
 /// A message with further fields must take the tagged form, which every recipient also accepts.
@@ -42,14 +45,16 @@ impl Request for UploadPart {
     type Response = ();
 
     fn encode_body(&self, buffer: &mut Vec<u8>) {
-        let Self { piece, storage_group, epoch, checksums, cause, shard } = self;
-        compact::encode_short_form(&(piece, storage_group, epoch, checksums, cause, shard), buffer);
+        let Self { piece, storage_group, epoch, checksums, cause, shard, capability } = self;
+        let fields = (piece, storage_group, epoch, checksums, cause, shard, capability);
+        compact::encode_short_form(&fields, buffer);
     }
 
     fn decode_body(body: &[u8]) -> Result<Self, DecodeError> {
         let [compact::SHORT_FORM_MARKER, fields @ ..] = body else { return codec::decode(body) };
-        let (piece, storage_group, epoch, checksums, cause, shard) = compact::decode(fields)?;
-        Ok(Self { piece, storage_group, epoch, checksums, cause, shard })
+        let (piece, storage_group, epoch, checksums, cause, shard, capability) =
+            compact::decode(fields)?;
+        Ok(Self { piece, storage_group, epoch, checksums, cause, shard, capability })
     }
 }
 
@@ -75,6 +80,9 @@ pub struct FetchParts {
     #[serde(with = "compact")]
     pub parts: Vec<(Fragment, PartKind)>,
     pub min_length: u32,
+    /// A restricted token needs one for each of `parts`, from the read plan.
+    #[serde(default, with = "compact", skip_serializing_if = "Vec::is_empty")]
+    pub capabilities: Vec<Capability>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -19,7 +19,7 @@ use piecelog_rpc::Router;
 
 use super::RootService;
 use super::machine::{RootCommand, RootMachine, RootOutput};
-use crate::token::compute_key_digest;
+use crate::token::{compute_key_digest, sign_token};
 
 impl RootService {
     pub(super) fn register_administration(self: &Arc<Self>, router: &mut Router) {
@@ -152,15 +152,22 @@ impl RootService {
 
     async fn create_token(self: Arc<Self>, request: CreateToken) -> Result<String, RpcError> {
         self.record_token_key().await?;
-        let CreateToken { id, name, role, lifetime } = request;
+        let CreateToken { id, name, role, lifetime, scope } = request;
         let created_unix_ms = self.context.environment.get_unix_ms();
         let expires_unix_ms = lifetime.map(|lifetime| {
             created_unix_ms.saturating_add(lifetime.as_millis().try_into().unwrap_or(u64::MAX))
         });
-        let token =
-            TokenInfo { id, name, role, created_unix_ms, expires_unix_ms, is_revoked: false };
+        let token = TokenInfo {
+            id,
+            name,
+            role,
+            created_unix_ms,
+            expires_unix_ms,
+            is_revoked: false,
+            scope,
+        };
         match self.execute_command(RootCommand::AddToken(token)).await? {
-            RootOutput::Claims(claims) => Ok(claims.sign(&self.node_token).as_str().into()),
+            RootOutput::Claims(claims) => Ok(sign_token(&claims, &self.node_token).as_str().into()),
             output => unreachable!("adding a token has the output {output:?}"),
         }
     }

@@ -10,11 +10,12 @@ use piecelog_proto::namespace::{
 };
 use piecelog_proto::{InodeId, Result, RpcError, format_error};
 use piecelog_raft::Replica;
-use piecelog_rpc::Router;
+use piecelog_rpc::{Peer, Router};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::cache_leases::CacheLeases;
 use super::machine::RootCommand;
+use super::restricted_queries::{find_child, is_listable, list_directory, look_up};
 use super::{RootMachine, RootService};
 
 const MAX_CACHE_COUNT: usize = 65_536;
@@ -39,7 +40,7 @@ impl RootService {
         router.add_async_handler(self, Self::open_cache);
         router.add_async_handler(self, Self::poll_cache);
         router.add_async_handler(self, Self::close_cache);
-        self.add_revision_handler(router, Self::fill_cache);
+        self.add_peer_handler(router, Self::fill_cache);
     }
 
     /// Returns the applied tree, once no cache can show an earlier state of the `list_inodes`.
@@ -124,16 +125,17 @@ impl RootService {
     async fn fill_cache(
         self: Arc<Self>,
         FillCache { cache, inode: id, entries }: FillCache,
+        peer: Arc<Peer>,
     ) -> Result<CacheFill, RpcError> {
         self.query_latest(|_| ()).await?;
         let (tree, notice_count, outdated) = self.update_leases(None, |leases, namespace| {
             let tree = namespace.tree.clone();
-            let cache = cache.filter(|_| tree.look_up(&id.into()).is_ok());
+            let cache = cache.filter(|_| look_up(&tree, &id.into(), &peer).is_ok());
             let notice_count = cache.and_then(|cache| leases.add_interest(cache, id));
             (tree, notice_count, leases.find_outdated_caches(|| vec![id], Instant::now()))
         })?;
         outdated.wait_until_current().await;
-        Ok(CacheFill { notice_count, ..self.build_fill(&tree, id, entries)? })
+        Ok(CacheFill { notice_count, ..self.build_fill(&tree, id, entries, &peer)? })
     }
 
     fn build_fill(
@@ -141,8 +143,9 @@ impl RootService {
         tree: &DirectoryTree,
         id: InodeId,
         selection: EntrySelection,
+        peer: &Peer,
     ) -> Result<CacheFill> {
-        let inode = tree.look_up(&id.into())?;
+        let inode = look_up(tree, &id.into(), peer)?;
         let mut fill =
             CacheFill { notice_count: None, inode, entries: Vec::new(), is_complete: false };
         let (start_after, max_count) = match &selection {
@@ -150,16 +153,21 @@ impl RootService {
             EntrySelection::After(name) => (name.clone(), self.options.max_page_length),
             _ => (String::new(), SMALL_DIRECTORY_LENGTH),
         };
-        let page =
-            tree.list_directory(&ListDirectory { location: id.into(), start_after }, max_count)?;
-        fill.is_complete = !page.has_more;
-        match selection {
-            EntrySelection::Nothing if page.has_more => {}
-            EntrySelection::Name(name) if page.has_more => {
-                let child = tree.find_child(&EntryKey::new(id, &name));
-                fill.entries.extend(child.map(|child| (name, child)));
+        let request = ListDirectory { location: id.into(), start_after };
+        let is_listing = matches!(selection, EntrySelection::After(_));
+        if is_listing || !inode.inode.is_directory() || is_listable(tree, &inode.inode, peer) {
+            let page = list_directory(tree, &request, max_count, peer)?;
+            if is_listing || !page.has_more {
+                return Ok(CacheFill {
+                    entries: page.entries,
+                    is_complete: !page.has_more,
+                    ..fill
+                });
             }
-            _ => fill.entries = page.entries,
+        }
+        if let EntrySelection::Name(name) = selection {
+            let child = find_child(tree, &EntryKey::new(id, &name), peer);
+            fill.entries.extend(child.map(|child| (name, child)));
         }
         Ok(fill)
     }

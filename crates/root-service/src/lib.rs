@@ -19,6 +19,7 @@ mod machine;
 mod path_requests;
 mod removals;
 mod rename_order;
+mod restricted_queries;
 mod silent_holders;
 mod storage_batches;
 mod temporary_files;
@@ -36,7 +37,7 @@ use piecelog_controller::storage_placement::ClusterUsage;
 use piecelog_proto::cluster::{ClusterMap, CounterSkip, MAX_LOG_GROUP_COUNT, NodeHealth};
 use piecelog_proto::{MIN_FORMAT_VERSION, NodeId, RpcError};
 use piecelog_raft::{RaftHost, Replica};
-use piecelog_rpc::{Router, Secret};
+use piecelog_rpc::{Router, Secret, TokenClaims};
 use piecelog_service::feature_level::{raise_feature_level, require_migrated_state};
 use piecelog_service::{NodeContext, run_while_leading};
 
@@ -44,7 +45,7 @@ use self::controller::{Controller, announce_leader};
 use self::idle_timers::IdleTimers;
 pub use self::machine::RootMachine;
 use self::machine::{RootCommand, RootOutput};
-use self::token::TokenClaims;
+use self::token::sign_token;
 
 #[derive(Clone, Debug)]
 pub struct RootOptions {
@@ -139,6 +140,7 @@ impl RootService {
         self.register_cache_requests(router);
         self.register_administration(router);
         router.add_async_handler(self, Self::release_holds);
+        router.add_async_handler(self, Self::get_file_permissions);
         piecelog_service::register_forwarding(router, &self.context);
     }
 
@@ -192,7 +194,7 @@ impl RootService {
         replica.force_sole_voter(RootCommand::BeginEpoch { map, epoch_id, skip }).await?;
         self.publish_map(&replica);
         let epoch = replica.read_state().membership.map.epoch;
-        Ok(TokenClaims::new_admin(epoch).sign(&self.node_token))
+        Ok(sign_token(&TokenClaims::new_admin(epoch), &self.node_token))
     }
 
     pub fn get_applied_map(&self) -> Result<Arc<ClusterMap>, RpcError> {

@@ -21,6 +21,7 @@ use piecelog_proto::membership::TokenInfo;
 use piecelog_proto::repair::StorageCommand;
 use piecelog_proto::{Epoch, GroupId, MIN_FORMAT_VERSION, RpcError};
 use piecelog_raft::{DigestJob, SnapshotChunks, StateMachine};
+use piecelog_rpc::TokenClaims;
 use piecelog_service::feature_level::FeatureLevels;
 use piecelog_service::lease_timeout::LeaseTimeouts;
 use serde::de::IgnoredAny;
@@ -28,7 +29,6 @@ use serde::{Deserialize, Serialize};
 
 use super::RootOptions;
 use super::tokens::TokenRegistry;
-use crate::token::TokenClaims;
 
 /// An upper bound for the number of committed commands that the last surviving replica lacks.
 const MAX_LOST_COMMAND_COUNT: u64 = 1 << 30;
@@ -230,7 +230,7 @@ impl StateMachine for RootMachine {
             RootCommand::AddToken(token) => {
                 let token = self.tokens.add_token(token, self.feature_level)?;
                 self.publish_revocations();
-                RootOutput::Claims(TokenClaims::from_token(&token, self.membership.map.epoch))
+                RootOutput::Claims(TokenClaims::from_token(token, self.membership.map.epoch))
             }
             RootCommand::SetTokenKey { digest, unix_ms } => {
                 if let Some(old) = self.token_key_digest.replace(digest) {

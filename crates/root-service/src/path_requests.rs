@@ -16,28 +16,29 @@ use piecelog_proto::namespace::{
 use piecelog_proto::path::StorePath;
 use piecelog_proto::publication::MAX_POLL_TIMEOUT;
 use piecelog_proto::{FileKey, Request, Result, RpcError, require};
-use piecelog_rpc::{Responder, Router};
+use piecelog_rpc::{Peer, Responder, Router};
 use piecelog_service::feature_level::require_migrated_state;
 
-use super::RootService;
 use super::cache_requests::list_dependencies;
 use super::machine::{RootCommand, RootOutput};
+use super::{RootService, restricted_queries};
 
 /// How long one attempt of a request waits for a log group.
 pub(super) const INTENT_TIMEOUT: Duration = Duration::from_secs(2);
 
 impl RootService {
     pub(super) fn register_path_requests(self: &Arc<Self>, router: &mut Router) {
-        self.add_revision_handler(router, Self::look_up);
-        self.add_revision_handler(router, Self::list_directory);
-        self.add_revision_handler(router, Self::get_inode_details);
+        self.add_peer_handler(router, Self::look_up);
+        self.add_peer_handler(router, Self::list_directory);
+        self.add_peer_handler(router, Self::get_inode_details);
         self.add_revision_handler(router, Self::find_paths);
-        self.add_revision_handler(router, Self::watch_namespace);
-        self.add_revision_handler(router, |service, request| async move {
+        self.add_peer_handler(router, Self::watch_namespace);
+        self.add_peer_handler(router, |service, mut request: ChangeNamespace, peer| async move {
+            request.options.caller = peer.get_scope().and(peer.get_caller()).cloned();
             service.change_namespace(request).await
         });
         router.add_async_handler(self, Self::get_result_count);
-        router.add_async_handler(self, Self::hold_files);
+        self.add_peer_handler(router, Self::hold_files);
         router.add_async_handler(self, Self::repeat_deletions);
     }
 
@@ -49,11 +50,22 @@ impl RootService {
     ) where
         F: Future<Output = Result<R::Response, RpcError>> + Send + 'static,
     {
+        self.add_peer_handler(router, move |service, request, _| handler(service, request));
+    }
+
+    /// Like [`Self::add_revision_handler`], for a handler that depends on the sender.
+    pub(super) fn add_peer_handler<R: Request, F>(
+        self: &Arc<Self>,
+        router: &mut Router,
+        handler: impl Fn(Arc<Self>, R, Arc<Peer>) -> F + Send + Sync + 'static,
+    ) where
+        F: Future<Output = Result<R::Response, RpcError>> + Send + 'static,
+    {
         router.add_handler(self, move |service, request, _, mut responder: Responder<R>| {
             let Ok(replica) = service.get_replica() else {
                 return responder.respond(Err(RpcError::StaleMap));
             };
-            let response = handler(service.clone(), request);
+            let response = handler(service.clone(), request, responder.peer().clone());
             let respond = async move {
                 let result = response.await;
                 responder.set_revision(replica.read_state().namespace.tree.get_revision());
@@ -63,8 +75,13 @@ impl RootService {
         });
     }
 
-    async fn look_up(self: Arc<Self>, request: Lookup) -> Result<ResolvedInode, RpcError> {
+    async fn look_up(
+        self: Arc<Self>,
+        request: Lookup,
+        peer: Arc<Peer>,
+    ) -> Result<ResolvedInode, RpcError> {
         let Lookup { location, min_revision } = request;
+        let look_up = |tree: &DirectoryTree| restricted_queries::look_up(tree, &location, &peer);
         if let Some(min_revision) = min_revision {
             let replica = self.get_replica()?;
             require_migrated_state(&replica)?;
@@ -72,14 +89,14 @@ impl RootService {
             if namespace.tree.get_revision() >= min_revision
                 && namespace.permits_stale_lookup(&location)
             {
-                return Ok(namespace.tree.look_up(&location)?);
+                return Ok(look_up(&namespace.tree)?);
             }
         }
         // Only a hint from before the quorum check is known to precede the lookup.
         let hint_count = self.version_hints.get_record_count();
         let resolved = match min_revision {
-            Some(_) => self.query_latest(|state| state.namespace.tree.look_up(&location)).await??,
-            None => self.get_complete_tree(&location).await?.look_up(&location)?,
+            Some(_) => self.query_latest(|state| look_up(&state.namespace.tree)).await??,
+            None => look_up(&self.get_complete_tree(&location).await?)?,
         };
         let file = resolved.inode.get_file();
         let earlier_version =
@@ -96,18 +113,25 @@ impl RootService {
     async fn list_directory(
         self: Arc<Self>,
         request: ListDirectory,
+        peer: Arc<Peer>,
     ) -> Result<DirectoryPage, RpcError> {
         let tree = self.get_complete_tree(&request.location).await?;
-        Ok(tree.list_directory(&request, self.options.max_page_length)?)
+        Ok(restricted_queries::list_directory(
+            &tree,
+            &request,
+            self.options.max_page_length,
+            &peer,
+        )?)
     }
 
     async fn get_inode_details(
         self: Arc<Self>,
         GetInodeDetails { location }: GetInodeDetails,
+        peer: Arc<Peer>,
     ) -> Result<(Inode, InodeDetails), RpcError> {
         let tree = self.get_complete_tree(&location).await?;
-        let inode = tree.get_inode(&location)?;
-        Ok((inode, tree.get_details(inode.id)))
+        let inode = restricted_queries::look_up(&tree, &location, &peer)?.inode;
+        Ok((inode, restricted_queries::get_details(&tree, &inode, &peer)))
     }
 
     async fn find_paths(
@@ -126,6 +150,7 @@ impl RootService {
     async fn watch_namespace(
         self: Arc<Self>,
         WatchNamespace { after_revision, poll_timeout }: WatchNamespace,
+        peer: Arc<Peer>,
     ) -> Result<WatchResult, RpcError> {
         let replica = self.get_replica()?;
         let mut applied_index = replica.watch_applied_index();
@@ -137,8 +162,11 @@ impl RootService {
             self.query_latest(|_| ()).await?;
         }
         let tree = replica.read_state().namespace.tree.clone();
-        let result = tree.list_events(after_revision, self.options.max_page_length);
-        if let WatchResult::Events { events, .. } = &result {
+        let mut result = tree.list_events(after_revision, self.options.max_page_length);
+        if let WatchResult::Events { events, .. } = &mut result {
+            if let Some(mut tree) = peer.get_scope().map(|scope| tree.restrict(scope)) {
+                *events = events.drain(..).filter_map(|event| tree.filter_event(event)).collect();
+            }
             self.wait_for_caches(|_| events.iter().map(|event| event.inode).collect()).await?;
         }
         Ok(result)
@@ -237,7 +265,11 @@ impl RootService {
         self.read_namespace(|namespace| namespace.results.find_result(request))?
     }
 
-    async fn hold_files(self: Arc<Self>, request: HoldFiles) -> Result<(), RpcError> {
+    async fn hold_files(
+        self: Arc<Self>,
+        mut request: HoldFiles,
+        peer: Arc<Peer>,
+    ) -> Result<(), RpcError> {
         let file_count = request.files.len().max(request.running_creations.len());
         require!(
             file_count <= MAX_HELD_FILES,
@@ -246,14 +278,18 @@ impl RootService {
         self.get_leading_replica()?;
         self.holder_timers.set_idle_time(request.holder, Duration::ZERO);
         if !self.query_latest(|state| state.namespace.holds.is_applied(&request)).await? {
+            if let Some(scope) = peer.get_scope() {
+                let namespace = self.read_namespace(Namespace::clone)?;
+                let mut tree = namespace.tree.restrict(scope);
+                request.files.retain(|&file| {
+                    tree.get_file_permissions(file).is_visible || is_deleting(&namespace, file)
+                });
+            }
             let mut files =
                 self.read_namespace(|namespace| namespace.holds.list_added_files(&request))?;
             let command = NamespaceCommand::HoldFiles(request);
             self.execute_command(RootCommand::Namespace(command)).await?;
             // A hold stops no deletion that has begun, so the holder must find that file gone.
-            let is_deleting = |namespace: &Namespace, file| {
-                matches!(namespace.find_intent(file), Some(Intent::Delete { .. }))
-            };
             self.read_namespace(|namespace| files.retain(|&file| is_deleting(namespace, file)))?;
             let deletion = self
                 .wait_until(|namespace| !files.iter().any(|&file| is_deleting(namespace, file)));
@@ -284,6 +320,10 @@ impl RootService {
         }
         Ok(())
     }
+}
+
+fn is_deleting(namespace: &Namespace, file: FileKey) -> bool {
+    matches!(namespace.find_intent(file), Some(Intent::Delete { .. }))
 }
 
 /// Once a request may have been logged, a failure to wait is not a refusal.

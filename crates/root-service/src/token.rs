@@ -1,68 +1,18 @@
-//! Client tokens.
-//!
-//! A token is `pl_`, followed by the hexadecimal form of its encoded claims and their HMAC-SHA256
-//! under the cluster's node token. Any node therefore verifies a token without the root group.
+//! Signs client tokens with HMAC-SHA256 under the cluster's node token. Any node therefore verifies
+//! a token without the root group.
 
-use piecelog_proto::cluster::ClusterEpoch;
-use piecelog_proto::membership::TokenInfo;
-use piecelog_proto::{Role, codec};
-use piecelog_rpc::Secret;
-use ring::digest::SHA256_OUTPUT_LEN;
+use piecelog_rpc::{CapabilityKey, Secret, TokenClaims};
 use ring::hmac;
 use subtle::ConstantTimeEq;
 
-const TOKEN_PREFIX: &str = "pl_";
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct TokenClaims {
-    pub id: u64,
-    pub role: Role,
-    pub expires_unix_ms: Option<u64>,
-    pub epoch: ClusterEpoch,
+pub fn sign_token(claims: &TokenClaims, node_token: &Secret) -> Secret {
+    claims.encode_token(|message| compute_tag(node_token, message))
 }
 
-impl TokenClaims {
-    /// The token that `init` generates. It precedes the formation, so it names no epoch.
-    pub const FIRST_ADMIN: Self = Self::new_admin(ClusterEpoch { id: 0, recovery_count: 0 });
-
-    /// Returns the token called `admin` with which a recovery begins `epoch`.
-    pub const fn new_admin(epoch: ClusterEpoch) -> Self {
-        Self { id: 0, role: Role::Admin, expires_unix_ms: None, epoch }
-    }
-
-    pub fn from_token(token: &TokenInfo, epoch: ClusterEpoch) -> Self {
-        Self { id: token.id, role: token.role, expires_unix_ms: token.expires_unix_ms, epoch }
-    }
-
-    pub fn is_valid_in(&self, epoch: ClusterEpoch) -> bool {
-        self.epoch == epoch || (*self == Self::FIRST_ADMIN && epoch.recovery_count == 0)
-    }
-
-    pub fn sign(&self, node_token: &Secret) -> Secret {
-        let mut bytes = codec::compact::encode(&(self.id, self.role, self.expires_unix_ms));
-        if self.epoch != ClusterEpoch::default() {
-            codec::compact::encode_into(&self.epoch, &mut bytes);
-        }
-        bytes.extend_from_slice(hmac::sign(&create_key(node_token), &bytes).as_ref());
-        format!("{TOKEN_PREFIX}{}", hex::encode(bytes)).into()
-    }
-
-    /// Returns the claims of `token` if it was signed with `node_token`.
-    pub fn verify(token: &Secret, node_token: &Secret) -> Option<Self> {
-        let bytes = hex::decode(token.as_str().trim().strip_prefix(TOKEN_PREFIX)?).ok()?;
-        let (mut claims, tag) = bytes.split_last_chunk::<SHA256_OUTPUT_LEN>()?;
-        hmac::verify(&create_key(node_token), claims, tag).ok()?;
-        let (id, role, expires_unix_ms) = codec::compact::take(&mut claims).ok()?;
-        let epoch = match claims {
-            [] => ClusterEpoch::default(),
-            _ => codec::compact::decode(claims).ok()?,
-        };
-        Some(Self { id, role, expires_unix_ms, epoch })
-    }
-
-    pub fn has_expired(&self, now_unix_ms: u64) -> bool {
-        self.expires_unix_ms.is_some_and(|expires_unix_ms| expires_unix_ms <= now_unix_ms)
-    }
+/// Returns the claims of `token` if it was signed with `node_token`.
+pub fn verify_token(token: &Secret, node_token: &Secret) -> Option<TokenClaims> {
+    let key = create_key(node_token);
+    TokenClaims::decode_token(token, |message, tag| hmac::verify(&key, message, tag).is_ok())
 }
 
 /// Compares in constant time.
@@ -72,8 +22,16 @@ pub fn is_node_token(token: &Secret, node_token: &Secret) -> bool {
 
 /// Identifies `node_token` without revealing it.
 pub fn compute_key_digest(node_token: &Secret) -> u64 {
-    let tag = hmac::sign(&create_key(node_token), b"key digest");
-    u64::from_le_bytes(*tag.as_ref().first_chunk().expect("a tag has 32 bytes"))
+    u64::from_le_bytes(compute_tag(node_token, b"key digest"))
+}
+
+pub fn derive_capability_key(node_token: &Secret) -> CapabilityKey {
+    CapabilityKey(compute_tag(node_token, b"capability key"))
+}
+
+fn compute_tag<const N: usize>(node_token: &Secret, message: &[u8]) -> [u8; N] {
+    let tag = hmac::sign(&create_key(node_token), message);
+    *tag.as_ref().first_chunk().expect("a tag has 32 bytes")
 }
 
 fn create_key(node_token: &Secret) -> hmac::Key {
@@ -82,21 +40,43 @@ fn create_key(node_token: &Secret) -> hmac::Key {
 
 #[cfg(test)]
 mod tests {
+    use piecelog_proto::Role;
+    use piecelog_proto::access::{
+        MAX_GROUP_COUNT, MAX_SCOPE_PATH_BYTES, MAX_SCOPE_PATH_COUNT, TokenScope, TokenUser,
+    };
+    use piecelog_proto::cluster::ClusterEpoch;
+    use piecelog_proto::limits::MAX_NAME_BYTES;
+    use piecelog_proto::path::StorePath;
+    use piecelog_rpc::{MAX_TOKEN_BYTES, TokenDetails};
+
     use super::*;
+
+    fn build_largest_details() -> TokenDetails {
+        let name = "x".repeat(MAX_SCOPE_PATH_BYTES / MAX_SCOPE_PATH_COUNT - 1);
+        let paths = vec![StorePath::parse(&format!("/{name}")).unwrap(); MAX_SCOPE_PATH_COUNT];
+        let user = TokenUser { user_id: u32::MAX, group_ids: vec![u32::MAX; MAX_GROUP_COUNT] };
+        let scope = TokenScope { paths, user: Some(user) };
+        scope.validate(Role::Reader).unwrap();
+        TokenDetails { name: "x".repeat(MAX_NAME_BYTES).into(), scope: Some(scope.into()) }
+    }
 
     #[test]
     fn only_an_unmodified_token_of_the_same_cluster_is_accepted() {
         let node_token = Secret::from("node token");
-        let epoch = ClusterEpoch { id: 300, recovery_count: 1 };
-        let claims = TokenClaims { id: 7, role: Role::Reader, expires_unix_ms: Some(1000), epoch };
-        let token = claims.sign(&node_token);
-        assert_eq!(TokenClaims::verify(&token, &node_token), Some(claims));
-        assert_eq!(TokenClaims::verify(&token, &"other".into()), None);
-        for (index, character) in token.as_str().char_indices() {
-            let mut modified = token.as_str().to_owned();
-            modified.replace_range(index..=index, if character == '1' { "2" } else { "1" });
-            for text in [&modified, &token.as_str()[..index]] {
-                assert_eq!(TokenClaims::verify(&text.into(), &node_token), None);
+        let epoch = ClusterEpoch { id: u64::MAX, recovery_count: 1 };
+        for details in [None, Some(build_largest_details())] {
+            let (role, expires_unix_ms) = (Role::Reader, Some(u64::MAX));
+            let claims = TokenClaims { id: u64::MAX, role, expires_unix_ms, epoch, details };
+            let token = sign_token(&claims, &node_token);
+            assert!(token.as_str().len() <= MAX_TOKEN_BYTES);
+            assert_eq!(verify_token(&token, &node_token), Some(claims));
+            assert_eq!(verify_token(&token, &"other".into()), None);
+            for (index, character) in token.as_str().char_indices() {
+                let mut modified = token.as_str().to_owned();
+                modified.replace_range(index..=index, if character == '1' { "2" } else { "1" });
+                for text in [&modified, &token.as_str()[..index]] {
+                    assert_eq!(verify_token(&text.into(), &node_token), None);
+                }
             }
         }
     }

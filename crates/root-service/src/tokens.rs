@@ -6,9 +6,8 @@ use imbl::OrdMap;
 use piecelog_controller::validation::validate_name;
 use piecelog_proto::membership::TokenInfo;
 use piecelog_proto::{Result, Role, format_error, require};
+use piecelog_rpc::TokenClaims;
 use serde::{Deserialize, Serialize};
-
-use crate::token::TokenClaims;
 
 const MAX_TOKEN_COUNT: usize = 10_000;
 /// The cluster map lists each revoked token until it expires or the signing key changes.
@@ -24,8 +23,15 @@ impl TokenRegistry {
     pub(crate) fn new(created_unix_ms: u64) -> Self {
         let TokenClaims { id, role, expires_unix_ms, .. } = TokenClaims::FIRST_ADMIN;
         let name = "admin".into();
-        let token =
-            TokenInfo { id, name, role, created_unix_ms, expires_unix_ms, is_revoked: false };
+        let token = TokenInfo {
+            id,
+            name,
+            role,
+            created_unix_ms,
+            expires_unix_ms,
+            is_revoked: false,
+            scope: None,
+        };
         Self(OrdMap::unit(id, token))
     }
 
@@ -50,6 +56,7 @@ impl TokenRegistry {
         }
         validate_name("token name", name)?;
         require!(token.role != Role::Node, "role must be reader, writer or admin");
+        token.scope.iter().try_for_each(|scope| scope.validate(token.role))?;
         let is_valid = |known: &TokenInfo| !known.is_revoked && !has_expired(known, now_unix_ms);
         if self.0.values().any(|known| known.name == *name && is_valid(known)) {
             return Err(format_error!(AlreadyExists, "a token called {name:?} already exists"));
@@ -92,6 +99,7 @@ impl TokenRegistry {
                 created_unix_ms: 0,
                 expires_unix_ms: None,
                 is_revoked: true,
+                scope: None,
             });
             token.is_revoked = true;
         }
@@ -131,7 +139,7 @@ impl TokenRegistry {
 }
 
 fn has_expired(token: &TokenInfo, now_unix_ms: u64) -> bool {
-    TokenClaims::from_token(token, Default::default()).has_expired(now_unix_ms)
+    token.expires_unix_ms.is_some_and(|expires_unix_ms| expires_unix_ms <= now_unix_ms)
 }
 
 fn is_obsolete(token: &TokenInfo, now_unix_ms: u64) -> bool {
@@ -148,7 +156,15 @@ mod tests {
     fn build_token(id: u64, created_unix_ms: u64, expires_unix_ms: u64) -> TokenInfo {
         let (name, expires_unix_ms) = (id.to_string(), Some(expires_unix_ms));
         let role = Role::Writer;
-        TokenInfo { id, name, role, created_unix_ms, expires_unix_ms, is_revoked: false }
+        TokenInfo {
+            id,
+            name,
+            role,
+            created_unix_ms,
+            expires_unix_ms,
+            is_revoked: false,
+            scope: None,
+        }
     }
 
     #[test]

@@ -3,21 +3,50 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
+use piecelog_proto::access::{Caller, TokenScope};
 use piecelog_proto::cluster::Endpoint;
 use piecelog_proto::{Role, RpcError};
+use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
 
-use crate::Secret;
+use crate::{CapabilityKey, Secret, TokenClaims};
 
 /// The permissions of one token, which all of its connections share.
 #[derive(Debug)]
 pub struct Grant {
     role: Role,
     is_revoked: AtomicBool,
+    /// `None` for the token of the nodes.
+    claims: Option<TokenClaims>,
+    capability_key: CapabilityKey,
 }
 
 impl Grant {
     pub fn new(role: Role) -> Arc<Self> {
-        Arc::new(Self { role, is_revoked: AtomicBool::new(false) })
+        let (is_revoked, claims, capability_key) = Default::default();
+        Arc::new(Self { role, is_revoked, claims, capability_key })
+    }
+
+    pub fn from_claims(claims: TokenClaims, capability_key: CapabilityKey) -> Arc<Self> {
+        let (role, is_revoked) = (claims.role, AtomicBool::new(false));
+        Arc::new(Self { role, is_revoked, claims: Some(claims), capability_key })
+    }
+
+    /// Returns `None` for a node.
+    pub(crate) fn identify_client(
+        &self,
+        machine: String,
+        checks_modes: bool,
+    ) -> Option<ClientIdentity> {
+        let claims = self.claims.as_ref()?;
+        let caller = Arc::new(Caller {
+            token_id: claims.id,
+            token_name: claims.get_name(),
+            machine: machine.into(),
+            scope: claims.get_scope().cloned(),
+        });
+        let (capability_key, connection_time) = (self.capability_key, Some(Instant::now()));
+        Some(ClientIdentity { caller, capability_key, checks_modes, connection_time })
     }
 
     /// Returns `None` once the grant is revoked.
@@ -37,6 +66,35 @@ pub struct Peer {
     pub grant: Arc<Grant>,
     /// The identity and address of the sender, if it holds node credentials and declared them.
     pub endpoint: Option<Endpoint>,
+    /// The sender, or the client for which a relay has sent the request. It is `None` for the own
+    /// requests of a node, and for the relayed commits of an unrestricted token.
+    pub client: Option<ClientIdentity>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ClientIdentity {
+    pub caller: Arc<Caller>,
+    pub capability_key: CapabilityKey,
+    /// See [`crate::PoolOptions::checks_modes`].
+    pub checks_modes: bool,
+    /// `None` for a relayed request.
+    #[serde(skip)]
+    pub connection_time: Option<Instant>,
+}
+
+impl Peer {
+    pub fn get_caller(&self) -> Option<&Arc<Caller>> {
+        Some(&self.client.as_ref()?.caller)
+    }
+
+    /// Returns `None` unless the request comes from a restricted token.
+    pub fn get_scope(&self) -> Option<&Arc<TokenScope>> {
+        self.get_caller()?.scope.as_ref()
+    }
+
+    pub fn get_restricted_client(&self) -> Option<&ClientIdentity> {
+        self.client.as_ref().filter(|client| client.caller.scope.is_some())
+    }
 }
 
 pub trait Authenticator: Send + Sync + 'static {

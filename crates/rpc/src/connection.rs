@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
-use piecelog_proto::{NodeId, Request, RpcError};
+use piecelog_proto::{Request, RpcError};
 use piecelog_runtime::sync::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::oneshot;
@@ -97,22 +97,20 @@ impl Connection {
         self.state.lock().handshake_time = None;
     }
 
-    /// Queues a request. `call_id` must be positive and unique on this connection.
+    /// Queues a request. `header.call_id` must be positive and unique on this connection.
     pub(crate) fn start_call<R: Request>(
         self: Arc<Self>,
-        call_id: u64,
-        recipient: Option<NodeId>,
+        header: FrameHeader,
         request: &R,
         payload: Payload,
         deadline: Instant,
     ) -> Call<R> {
         let (sender, response) = oneshot::channel();
-        let header = FrameHeader { method: R::METHOD, call_id, recipient, revision: 0 };
         let refusal = self.send_request(header, request, payload, Some(sender)).err();
         let timeout = Box::pin(tokio::time::sleep_until(deadline));
         Call {
             connection: self,
-            call_id,
+            call_id: header.call_id,
             refusal,
             response,
             revision: 0,

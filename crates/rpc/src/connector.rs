@@ -1,27 +1,29 @@
 //! Opens the connections of a pool, with credentials that may be replaced while the process runs.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use piecelog_proto::cluster::Endpoint;
 use piecelog_proto::{FORMAT_VERSION, Result, RpcError, format_error};
 use piecelog_runtime::Environment;
 use piecelog_runtime::watch::read_watch;
 use tokio::sync::watch;
 
-use crate::ClusterAccess;
 use crate::connection::Connection;
 use crate::handshake::{HandshakeError, Hello, send_hello};
 use crate::tls::TlsConnector;
 use crate::transport::Transport;
+use crate::{ClusterAccess, PoolOptions, TokenClaims};
 
 /// The limit for TLS and authentication, during which a node may be serving thousands of others.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub(crate) struct Connector {
     pub(crate) environment: Environment,
-    sender: Option<Endpoint>,
+    options: PoolOptions,
     credentials: watch::Sender<Credentials>,
+    /// 0, the ID of the first admin token, unless the token is restricted.
+    restricted_token_id: AtomicU64,
 }
 
 #[derive(Clone)]
@@ -41,9 +43,15 @@ impl Connector {
     pub(crate) fn new(
         environment: Environment,
         access: ClusterAccess,
-        sender: Option<Endpoint>,
+        options: PoolOptions,
     ) -> Result<Self> {
-        Ok(Self { environment, sender, credentials: watch::Sender::new(Credentials::new(access)?) })
+        let restricted_token_id = find_restricted_token_id(&access).into();
+        let credentials = watch::Sender::new(Credentials::new(access)?);
+        Ok(Self { environment, options, credentials, restricted_token_id })
+    }
+
+    pub(crate) fn get_restricted_token_id(&self) -> Option<u64> {
+        Some(self.restricted_token_id.load(Ordering::Relaxed)).filter(|&id| id != 0)
     }
 
     pub(crate) fn get_access(&self) -> Arc<ClusterAccess> {
@@ -61,7 +69,10 @@ impl Connector {
             ));
         }
         if access != *current {
-            self.credentials.send_replace(Credentials::new(access)?);
+            let credentials = Credentials::new(access)?;
+            let token_id = find_restricted_token_id(&credentials.access);
+            self.restricted_token_id.store(token_id, Ordering::Relaxed);
+            self.credentials.send_replace(credentials);
         }
         Ok(())
     }
@@ -101,7 +112,9 @@ impl Connector {
             format_version: FORMAT_VERSION,
             cluster_id: access.cluster_id,
             token: access.token.clone(),
-            sender: self.sender.clone(),
+            sender: self.options.sender.clone(),
+            host_name: self.options.host_name.clone(),
+            checks_modes: self.options.checks_modes,
             is_for_consensus: self.environment.is_bound_to_consensus_loop(),
         };
         let handshake = async {
@@ -111,4 +124,9 @@ impl Connector {
         };
         tokio::time::timeout(HANDSHAKE_TIMEOUT, handshake).await.map_err(std::io::Error::from)?
     }
+}
+
+fn find_restricted_token_id(access: &ClusterAccess) -> u64 {
+    let claims = TokenClaims::decode_unverified(&access.token);
+    claims.filter(|claims| claims.get_scope().is_some()).map_or(0, |claims| claims.id)
 }

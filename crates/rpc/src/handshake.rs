@@ -4,6 +4,7 @@
 //! its first byte, and names the cause.
 
 use std::io;
+use std::net::IpAddr;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -16,6 +17,9 @@ use crate::frame::{FrameHeader, OutboundFrame};
 use crate::transport::Transport;
 use crate::{Authenticator, Payload, Peer, Secret};
 
+/// The limit of Linux.
+const MAX_HOST_NAME_LENGTH: usize = 64;
+
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Hello {
     /// The highest format version that the sender supports.
@@ -26,6 +30,11 @@ pub(crate) struct Hello {
     /// Whether the sender's end belongs to its consensus loop. The recipient's end then does too.
     #[serde(default)]
     pub(crate) is_for_consensus: bool,
+    #[serde(default)]
+    pub(crate) host_name: String,
+    /// See [`crate::PoolOptions::checks_modes`].
+    #[serde(default)]
+    pub(crate) checks_modes: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, thiserror::Error)]
@@ -69,6 +78,7 @@ pub(crate) async fn receive_hello(
     transport: &mut Transport,
     cluster_id: ClusterId,
     authenticator: &dyn Authenticator,
+    address: Option<IpAddr>,
 ) -> Result<(Arc<Peer>, bool), HandshakeError> {
     let body = read_body(transport).await?;
     if is_positional(&body) {
@@ -87,8 +97,22 @@ pub(crate) async fn receive_hello(
     if is_node {
         authenticator.check_node_format(hello.format_version)?;
     }
-    let peer = Peer { grant, endpoint: hello.sender.filter(|_| is_node) };
+    let machine = describe_machine(&hello.host_name, address);
+    let client = grant.identify_client(machine, hello.checks_modes);
+    let peer = Peer { grant, endpoint: hello.sender.filter(|_| is_node), client };
     Ok((Arc::new(peer), is_node && hello.is_for_consensus))
+}
+
+/// A client can state any `host_name`, so only the characters of a real one are kept.
+fn describe_machine(host_name: &str, address: Option<IpAddr>) -> String {
+    let is_valid =
+        |character: &char| character.is_ascii_alphanumeric() || "-._".contains(*character);
+    let name = String::from_iter(host_name.chars().filter(is_valid).take(MAX_HOST_NAME_LENGTH));
+    match address {
+        Some(address) if name.is_empty() => address.to_string(),
+        Some(address) => format!("{name}/{address}"),
+        None => name,
+    }
 }
 
 pub(crate) async fn send_handshake_result(

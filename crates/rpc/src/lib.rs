@@ -6,6 +6,7 @@
 
 mod authentication;
 mod backoff;
+mod capabilities;
 mod cluster_router;
 mod connection;
 mod connector;
@@ -26,10 +27,12 @@ mod send_queue;
 mod server;
 mod statistics;
 mod tls;
+mod token_claims;
 mod transport;
 
-pub use authentication::{Authenticator, Grant, Peer};
+pub use authentication::{Authenticator, ClientIdentity, Grant, Peer};
 pub use backoff::compute_backoff;
+pub use capabilities::CapabilityKey;
 pub use cluster_router::{ClusterRouter, compute_lowering_delay};
 pub use connection::{Call, ConnectionState};
 pub use credentials::{CertificateAuthority, ClusterAccess, NodeCertificate, Secret};
@@ -46,3 +49,4 @@ pub use router::Router;
 pub use seen_revisions::SeenRevisions;
 pub use server::{Server, ServerIdentity, ServerOptions};
 pub use statistics::RequestStatistics;
+pub use token_claims::{MAX_TOKEN_BYTES, TokenClaims, TokenDetails};

@@ -39,6 +39,11 @@ pub struct PoolOptions {
     /// A client sends its commits through relays in a cluster of at least this many nodes. A
     /// smaller cluster has too few clients to be worth the additional hop.
     pub min_relay_node_count: usize,
+    /// Names this machine in audit records and load reports.
+    pub host_name: String,
+    /// States that this client checks modes when its programs open files. Servers then let the
+    /// owner of a file read and write it whatever its mode, which the owner could change anyway.
+    pub checks_modes: bool,
 }
 
 impl Default for PoolOptions {
@@ -48,6 +53,8 @@ impl Default for PoolOptions {
             max_queued_bytes: 64 << 20,
             sender: None,
             min_relay_node_count: 64,
+            host_name: String::new(),
+            checks_modes: false,
         }
     }
 }
@@ -85,8 +92,7 @@ impl ConnectionPool {
         access: &ClusterAccess,
         options: PoolOptions,
     ) -> Result<Self> {
-        let connector =
-            Arc::new(Connector::new(environment, access.clone(), options.sender.clone())?);
+        let connector = Arc::new(Connector::new(environment, access.clone(), options.clone())?);
         Ok(Self(Arc::new(Shared { connector, options, state: Mutex::default() })))
     }
 
@@ -96,6 +102,11 @@ impl ConnectionPool {
 
     pub fn get_access(&self) -> Arc<ClusterAccess> {
         self.0.connector.get_access()
+    }
+
+    /// Returns the ID of the current token if it is restricted.
+    pub fn get_restricted_token_id(&self) -> Option<u64> {
+        self.0.connector.get_restricted_token_id()
     }
 
     /// Replaces the seeds and the credentials. Open connections stay unless the token changes.
@@ -124,8 +135,21 @@ impl ConnectionPool {
         payload: impl Into<Payload>,
         deadline: Instant,
     ) -> Call<R> {
+        self.call_method(endpoint, R::METHOD, request, payload.into(), deadline)
+    }
+
+    /// Like [`Self::call_with_payload`], with a `method` number that may have flags.
+    pub(crate) fn call_method<R: Request>(
+        &self,
+        endpoint: &Endpoint,
+        method: u16,
+        request: &R,
+        payload: Payload,
+        deadline: Instant,
+    ) -> Call<R> {
         let (connection, call_id) = self.acquire_connection(&endpoint.address);
-        connection.start_call(call_id, endpoint.node, request, payload.into(), deadline)
+        let header = FrameHeader { method, call_id, recipient: endpoint.node, revision: 0 };
+        connection.start_call(header, request, payload, deadline)
     }
 
     /// Queues a request that gets no response. An error means that it will not be sent.

@@ -9,6 +9,7 @@
 //! unchanged. `Refused` therefore still proves that the attempt had no effect (I2).
 
 pub(crate) mod detour;
+pub(crate) mod identity;
 pub(crate) mod route;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -30,7 +31,8 @@ use piecelog_runtime::sync::Mutex;
 use tokio::sync::{Semaphore, mpsc};
 use tokio::time::Instant;
 
-use crate::{Call, ClusterRouter, Payload, Responder, Router};
+use self::identity::call_for_peer;
+use crate::{Call, ClusterRouter, Responder, Router};
 
 /// Requests accumulate while this many batches to their recipient are unanswered.
 const MAX_OPEN_BATCH_COUNT: usize = 2;
@@ -99,7 +101,7 @@ impl Relay {
                 return responder.respond(Err(RpcError::Overloaded));
             };
             let deadline = Instant::now() + MAX_POLL_TIMEOUT + FORWARD_TIMEOUT;
-            let call = pool.call_with_payload(&endpoint, &request, Payload::default(), deadline);
+            let call = call_for_peer(&pool, &endpoint, &request, responder.peer(), deadline);
             let forwarding = async move {
                 forward_response(call, responder).await;
                 drop(permit);
@@ -117,7 +119,7 @@ impl Relay {
         };
         permit.send(Box::pin(async move {
             let deadline = Instant::now() + FORWARD_TIMEOUT;
-            let call = pool.call_with_payload(&endpoint, &request, Payload::default(), deadline);
+            let call = call_for_peer(&pool, &endpoint, &request, responder.peer(), deadline);
             drop(request);
             forward_response(call, responder).await;
         }));

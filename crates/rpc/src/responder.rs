@@ -25,7 +25,7 @@ impl<R: Request> Responder<R> {
         Self { channel, timer, revision: 0, revision_source: None, request_type: PhantomData }
     }
 
-    /// For a relayed request this is the relay, so it must not decide what a client may do.
+    /// For a relayed request, the grant is that of the relay, so it must not decide what a client may do.
     pub fn peer(&self) -> &Arc<Peer> {
         &self.channel.peer
     }

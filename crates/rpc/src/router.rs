@@ -1,14 +1,16 @@
-//! Dispatches each request to its handler, after checking the sender's role.
+//! Dispatches each request to its handler, after checking the sender's role and access rule.
 
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
+use piecelog_proto::access::{AccessRule, find_access_rule, has_access_rule};
 use piecelog_proto::{Error, Request, Role, RpcError, format_error};
 use piecelog_runtime::Environment;
 use rustc_hash::FxHashMap;
 
 use crate::frame::InboundFrame;
 use crate::relay::Relay;
+use crate::relay::identity::{IDENTITY_FLAG, adopt_identity};
 use crate::responder::ResponseChannel;
 use crate::{RequestStatistics, Responder};
 
@@ -24,7 +26,7 @@ impl Route {
     ) -> Self {
         let handler = Box::new(move |frame: InboundFrame, channel: ResponseChannel| {
             match R::decode_body(&frame.body) {
-                Ok(request) => match require_role(&channel, R::NAME, request.get_required_role()) {
+                Ok(request) => match check_arguments(&channel, &request) {
                     Ok(()) => handler(request, frame, channel),
                     Err(error) => channel.reject_request(error),
                 },
@@ -39,11 +41,33 @@ impl Route {
     }
 
     fn handle_request(&self, frame: InboundFrame, channel: ResponseChannel) {
-        match require_role(&channel, self.name, self.role) {
+        match self.check_method(&channel, frame.header.method) {
             Ok(()) => (self.handler)(frame, channel),
             Err(error) => channel.reject_request(error),
         }
     }
+
+    fn check_method(&self, channel: &ResponseChannel, method: u16) -> Result<(), Error> {
+        require_role(channel, self.name, self.role)?;
+        if channel.peer.get_scope().is_some() && !has_access_rule(method) {
+            return Err(describe_missing_rule(self.name));
+        }
+        Ok(())
+    }
+}
+
+fn check_arguments<R: Request>(channel: &ResponseChannel, request: &R) -> Result<(), Error> {
+    require_role(channel, R::NAME, request.get_required_role())?;
+    let Some(client) = channel.peer.get_restricted_client() else { return Ok(()) };
+    match find_access_rule(request).ok_or_else(|| describe_missing_rule(R::NAME))? {
+        AccessRule::Fetch(request) => client.capability_key.verify_fetch(request),
+        AccessRule::Upload(request) => client.capability_key.verify_upload(request),
+        AccessRule::Permitted | AccessRule::Namespace | AccessRule::File(..) => Ok(()),
+    }
+}
+
+fn describe_missing_rule(name: &str) -> Error {
+    format_error!(PermissionDenied, "{name} requires a token without paths and without a UID")
 }
 
 fn require_role(channel: &ResponseChannel, name: &str, required_role: Role) -> Result<(), Error> {
@@ -119,7 +143,12 @@ impl Router {
         &self.environment
     }
 
-    pub(crate) fn dispatch_request(&self, frame: InboundFrame, channel: ResponseChannel) {
+    pub(crate) fn dispatch_request(&self, mut frame: InboundFrame, mut channel: ResponseChannel) {
+        if frame.header.method & IDENTITY_FLAG != 0
+            && let Err(error) = adopt_identity(&mut frame, &mut channel.peer)
+        {
+            return channel.reject_request(error);
+        }
         let method = frame.header.method;
         match self.routes.get(&method) {
             Some(route) => route.handle_request(frame, channel),

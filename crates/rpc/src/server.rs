@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use piecelog_proto::{ClusterId, NodeId, Result, RpcError};
 use piecelog_runtime::sync::Mutex;
-use piecelog_runtime::{Listener, Stream, Task};
+use piecelog_runtime::{Listener, Stream, Task, find_peer_address};
 
 use self::connections::{Connections, RequestTime};
 use crate::frame::{InboundFrame, KEEPALIVE_METHOD, OutboundFrame};
@@ -170,9 +170,10 @@ impl Shared {
         number: u64,
         stream: Box<dyn Stream>,
     ) -> Result<Session, HandshakeError> {
-        let tls = self.tls.lock().clone();
+        let (tls, address) = (self.tls.lock().clone(), find_peer_address(&*stream));
         let mut transport = tls.wrap_stream(stream).await?;
-        let hello = receive_hello(&mut transport, self.cluster_id, &*self.authenticator).await;
+        let hello =
+            receive_hello(&mut transport, self.cluster_id, &*self.authenticator, address).await;
         let result = hello.and_then(|hello| Ok((self.admit_connection(number, &hello.0)?, hello)));
         send_handshake_result(&mut transport, result.as_ref().map(drop)).await?;
         let (request_time, (peer, is_for_consensus)) = result?;

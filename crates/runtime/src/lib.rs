@@ -25,7 +25,7 @@ pub use file_system::{
 };
 pub use network::{Listener, Network, Stream};
 pub use system::file_read::DiskReadLimit;
-pub use system::network::{poll_send_file, set_read_threshold};
+pub use system::network::{find_peer_address, poll_send_file, set_read_threshold};
 pub use system::run_node_runtime;
 pub use task::{AbortHandle, Task};
 pub use throttle::Throttle;

@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use piecelog_proto::{Result, Role, RpcError, format_error};
-use piecelog_root_service::token::{TokenClaims, is_node_token};
-use piecelog_rpc::{Authenticator, Grant, Secret};
+use piecelog_root_service::token::{derive_capability_key, is_node_token, verify_token};
+use piecelog_rpc::{Authenticator, Grant, Secret, TokenClaims};
 use piecelog_service::NodeContext;
 
 const EXPIRY_CHECK_INTERVAL: Duration = Duration::from_secs(1);
@@ -58,7 +58,7 @@ impl Authenticator for TokenAuthenticator {
         if is_node_token(token, &self.node_token) {
             return Ok(Grant::new(Role::Node));
         }
-        let claims = TokenClaims::verify(token, &self.node_token).ok_or_else(|| {
+        let claims = verify_token(token, &self.node_token).ok_or_else(|| {
             format_error!(PermissionDenied, "the token is not valid for this cluster")
         })?;
         // Until then, the node's map may lack any number of revocations.
@@ -70,7 +70,10 @@ impl Authenticator for TokenAuthenticator {
             return Err(RpcError::Refused("the node does not know the token's epoch".into()));
         }
         self.check_claims(&claims)?;
-        Ok(self.grants.lock().entry(claims).or_insert_with(|| Grant::new(claims.role)).clone())
+        let create_grant = |claims: &TokenClaims| {
+            Grant::from_claims(claims.clone(), derive_capability_key(&self.node_token))
+        };
+        Ok(self.grants.lock().entry(claims).or_insert_with_key(create_grant).clone())
     }
 
     fn check_node_format(&self, format_version: u32) -> Result<(), RpcError> {

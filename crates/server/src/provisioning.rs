@@ -2,7 +2,8 @@
 
 use piecelog_controller::validation::validate_role_counts;
 use piecelog_proto::{ClusterId, Result, require};
-use piecelog_root_service::token::TokenClaims;
+use piecelog_root_service::token::sign_token;
+use piecelog_rpc::TokenClaims;
 use piecelog_rpc::{CertificateAuthority, ClusterAccess, Secret};
 use piecelog_runtime::Environment;
 
@@ -53,7 +54,8 @@ pub fn generate_cluster_configs(
     let nodes = (spec.nodes.into_iter())
         .map(|node| generate_node_config(node, &access, &spec.settings, authority.as_ref()))
         .collect::<Result<_>>()?;
-    let client = ClusterAccess { token: TokenClaims::FIRST_ADMIN.sign(&access.token), ..access };
+    let client =
+        ClusterAccess { token: sign_token(&TokenClaims::FIRST_ADMIN, &access.token), ..access };
     Ok(ClusterConfigs { nodes, client, authority })
 }
 

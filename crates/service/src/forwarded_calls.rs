@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use piecelog_proto::access::GetFilePermissions;
 use piecelog_proto::control::{FinishVoterChange, GetGroupAssignment};
 use piecelog_proto::log::locks::FindLockConflict;
 use piecelog_proto::log::{
@@ -54,6 +55,7 @@ define_forwardable_requests!(
     FindLockConflict,
     FindUntaggedFiles,
     FinishVoterChange,
+    GetFilePermissions,
     GetFileStatus,
     GetGroupAssignment,
     Lookup,

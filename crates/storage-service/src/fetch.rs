@@ -28,7 +28,7 @@ const FILE_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub async fn fetch_parts(
     node: Arc<StorageNode>,
-    FetchParts { parts, min_length }: FetchParts,
+    FetchParts { parts, min_length, .. }: FetchParts,
 ) -> Result<(Vec<FragmentStatus>, Payload), RpcError> {
     check_limit("fragment count", parts.len(), MAX_FETCH_FRAGMENTS)?;
     let byte_count = parts.iter().map(|(fragment, _)| fragment.length as usize).sum();

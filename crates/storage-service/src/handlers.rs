@@ -46,7 +46,7 @@ async fn send_response<R: Request, P: Into<Payload>>(
 
 fn upload_part(
     node: &Arc<StorageNode>,
-    UploadPart { piece: id, storage_group, epoch, checksums, cause, shard }: UploadPart,
+    UploadPart { piece: id, storage_group, epoch, checksums, cause, shard, .. }: UploadPart,
     data: Bytes,
     responder: Responder<UploadPart>,
 ) {

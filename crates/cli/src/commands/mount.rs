@@ -111,6 +111,7 @@ impl MountCommand {
                 // Programs such as Open MPI ignore the error of a call that has timed out.
                 timeout: options.timeout.unwrap_or(MAX_TIMEOUT),
                 max_concurrent_uploads: MAX_CONCURRENT_UPLOADS,
+                checks_modes: true,
                 ..options.get_client_options()
             };
             let client = Client::new_unconnected(environment, access, client_options)?;

@@ -39,6 +39,10 @@ struct StatusReport<'a> {
 
 impl StatusCommand {
     pub async fn run(self, client: &Client, options: &GlobalOptions) -> Result<()> {
+        ensure!(
+            client.router().pool().get_restricted_token_id().is_none(),
+            "status requires a token without paths and without a UID"
+        );
         let status = collect_cluster_status(client).await;
         let data_usage =
             if self.brief { None } else { Some(collect_data_usage(client, &status).await) };

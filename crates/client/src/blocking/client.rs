@@ -13,7 +13,7 @@ use crate::config::load_config_again;
 use crate::observed_versions::ObservedVersions;
 use crate::{
     ClientOptions, ClusterAccess, DirectoryEntry, EntryKind, FileKey, FileStatus, Observations,
-    Result, VersionSelector, describe_current_process,
+    Result, VersionSelector, describe_current_process, get_host_name,
 };
 
 /// A connection to a cluster. It closes when it and all of its files have been dropped.
@@ -49,6 +49,9 @@ impl Connection {
         let mut options = options.clone();
         if options.name.is_empty() {
             options.name = describe_current_process();
+        }
+        if options.host_name.is_empty() {
+            options.host_name = get_host_name();
         }
         let connect = crate::Client::connect(environment, access.clone(), options);
         Ok(Self { client: executor.run_call(connect)?, executor: Arc::new(executor) })

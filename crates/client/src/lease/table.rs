@@ -56,8 +56,21 @@ impl LeaseTable {
         deadline: Instant,
     ) -> Result<Arc<Lease>> {
         match self.find_lease(group)? {
-            LeaseLookup::Fresh(lease) => Ok(lease),
-            _ => Box::pin(self.refresh_lease(group, deadline)).await,
+            LeaseLookup::Fresh(lease) if !lease.lacks_upload_capability() => Ok(lease),
+            _ => Box::pin(self.prepare_lease(group, deadline)).await,
+        }
+    }
+
+    async fn prepare_lease(&self, group: GroupId, deadline: Instant) -> Result<Arc<Lease>> {
+        loop {
+            let lease = self.refresh_lease(group, deadline).await?;
+            if !lease.lacks_upload_capability() {
+                return Ok(lease);
+            }
+            match lease.fetch_upload_capability(deadline).await {
+                Err(failure) if !lease.is_ended() => return Err(failure.into()),
+                _ => {}
+            }
         }
     }
 

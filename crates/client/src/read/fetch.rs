@@ -134,7 +134,10 @@ impl Fetch<'_> {
         } else {
             self.session.options.min_zero_copy_bytes
         };
-        let request = FetchParts { parts, min_length };
+        let capabilities =
+            pool.get_restricted_token_id().map(|_| self.planner.list_capabilities(batch));
+        let request =
+            FetchParts { parts, min_length, capabilities: capabilities.unwrap_or_default() };
         pool.call_with_payload(&endpoint, &request, Payload::default(), deadline).boxed()
     }
 

@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use piecelog_proto::StorageGroupId;
+use piecelog_proto::access::Capability;
 use piecelog_proto::checksum::CHUNK_BYTES;
 use piecelog_proto::storage::Fragment;
 
@@ -13,6 +14,7 @@ use super::overlay::Extent;
 pub(crate) struct LocatedFragment {
     pub(crate) span: Fragment,
     pub(crate) storage_group: StorageGroupId,
+    pub(crate) capability: Capability,
 }
 
 /// Extents, and fragments such that each extent lies within one of them.
@@ -45,6 +47,7 @@ impl FragmentLayout {
                 _ => fragments.push(LocatedFragment {
                     span: Fragment { piece, offset, length: extent.range.len() as u32 },
                     storage_group: extent.piece.storage_group,
+                    capability: extent.capability,
                 }),
             }
             fragment_indexes[extent_index] = fragments.len() - 1;
@@ -71,7 +74,12 @@ mod tests {
         let sources = [(1, 0), (2, 0), (1, 14), (2, 15)];
         let extents = sources.into_iter().zip(0..).map(|((sequence, piece_offset), index)| {
             let range = ByteRange::new(index * 10, index * 10 + 10);
-            Extent { range, piece: build_location(sequence), piece_offset }
+            Extent {
+                range,
+                piece: build_location(sequence),
+                piece_offset,
+                capability: Default::default(),
+            }
         });
 
         let layout = FragmentLayout::new(extents.collect(), 4);
@@ -92,6 +100,7 @@ mod tests {
                 range: ByteRange::new(piece_offset.into(), u64::from(piece_offset) + 10),
                 piece: build_location(1),
                 piece_offset,
+                capability: Default::default(),
             });
             assert_eq!(
                 FragmentLayout::new(extents.into(), u32::MAX).fragments.len(),

@@ -7,6 +7,7 @@ use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
 use piecelog_proto::ByteRange;
+use piecelog_proto::access::Capability;
 use piecelog_proto::plan::{PieceLocation, PlanRun, ReadPlan, RunSource};
 
 /// Consecutive visible bytes of a file that are also consecutive in one piece.
@@ -15,6 +16,8 @@ pub(crate) struct Extent {
     pub(crate) range: ByteRange,
     pub(crate) piece: PieceLocation,
     pub(crate) piece_offset: u32,
+    /// The default unless the token is restricted.
+    pub(crate) capability: Capability,
 }
 
 impl Extent {
@@ -56,7 +59,8 @@ fn build_extent(plan: &ReadPlan, run: &PlanRun, range: ByteRange) -> Option<Exte
     let distance = range.start - run.rows.offset;
     let data_offset = distance / run.rows.stride * run.rows.length + distance % run.rows.stride;
     let piece = plan.pieces[piece_index as usize];
-    Some(Extent { range, piece, piece_offset: piece_offset + data_offset as u32 })
+    let capability = plan.capabilities.get(piece_index as usize).copied().unwrap_or_default();
+    Some(Extent { range, piece, piece_offset: piece_offset + data_offset as u32, capability })
 }
 
 fn is_continuation(previous: &Extent, next: &Extent) -> bool {
@@ -182,13 +186,13 @@ pub(super) mod tests {
                 boundaries.chunks_exact(2).map(|pair| ByteRange::new(pair[0], pair[1])).collect();
             let pieces = (0..3).map(build_location).collect();
             let plan =
-                ReadPlan { version: Version(1), size, resolved_end: FILE_BYTES, pieces, runs };
+                ReadPlan { version: Version(1), size, resolved_end: FILE_BYTES, pieces, runs, ..Default::default() };
 
             let mut extents = Vec::new();
             resolve_extents(&plan, &ranges, &mut extents);
 
             let mut actual: ByteSources = vec![None; FILE_BYTES as usize];
-            for Extent { range, piece, piece_offset } in extents.iter().copied() {
+            for Extent { range, piece, piece_offset, .. } in extents.iter().copied() {
                 for (offset, piece_offset) in (range.start..range.end).zip(piece_offset..) {
                     actual[offset as usize] = Some((piece, piece_offset));
                 }

@@ -166,6 +166,7 @@ mod tests {
             range: ByteRange::new(start, end),
             piece: build_location(1),
             piece_offset,
+            capability: Default::default(),
         });
         let window = Window {
             ranges: [ByteRange::new(10, 14), ByteRange::new(20, 22)].into_iter().collect(),
@@ -184,7 +185,12 @@ mod tests {
             let (start, end) = (index * 1000 + 1, index * 1000 + 900);
             expected[start..end].copy_from_slice(&data[start..end]);
             let range = ByteRange::new(start as u64, end as u64);
-            Extent { range, piece: build_location(1), piece_offset: start as u32 }
+            Extent {
+                range,
+                piece: build_location(1),
+                piece_offset: start as u32,
+                capability: Default::default(),
+            }
         });
         let window = Window {
             ranges: [ByteRange::new(0, data.len() as u64)].into(),

@@ -156,6 +156,7 @@ impl Upload<'_> {
         let piece = PieceId { group: self.lease.group, lease: self.lease.id, sequence };
         let mut attempt =
             OpenAttempt::new(self.session, map.clone(), group, piece, &self.data, self.cause);
+        attempt.capability = self.lease.get_upload_capability();
         attempt.is_hedge = !self.attempts.is_empty();
         let timer = HedgeTimer::new(attempt.start_time, self.get_hedge_delay());
         self.attempts.push(attempt);

@@ -31,7 +31,7 @@ impl<'a> PlanBuilder<'a> {
     pub fn new(group: GroupId, selected: PinnedVersion, context: &'a Context) -> Self {
         let Context { options, packs, .. } = context;
         let PinnedVersion { version, size } = selected;
-        let plan = ReadPlan { version, size, resolved_end: 0, pieces: vec![], runs: vec![] };
+        let plan = ReadPlan { version, size, ..ReadPlan::default() };
         Self { group, options, packs, plan, piece_indexes: FxHashMap::default(), cost: 0 }
     }
 
@@ -113,7 +113,11 @@ impl<'a> PlanBuilder<'a> {
         {
             None => *self.piece_indexes.entry(piece).or_insert_with(|| push_piece(piece)),
             // Each write in a pack needs its own fetch, so compaction must count it as a piece.
-            Some(&PackContent::Stored { piece, .. }) => push_piece(piece),
+            Some(&PackContent::Stored { piece, .. }) => {
+                let index = push_piece(piece);
+                self.plan.pack_indexes.push(index);
+                index
+            }
             Some(PackContent::Inline(data)) => {
                 let data = &data[entry.piece_offset as usize..][..entry.count_bytes() as usize];
                 self.cost += data.len() / INLINE_BYTES_PER_COST;

@@ -7,7 +7,7 @@ use std::time::Duration;
 use imbl::OrdMap;
 use piecelog_proto::gateway::HasTimedPin;
 use piecelog_proto::log::pins::{ListPins, MAX_LISTED_PINS, PinId, PinKey, PinSummary, SelectPins};
-use piecelog_proto::{FileId, LeaseId, Sequence};
+use piecelog_proto::{FileId, LeaseId, Sequence, Version};
 use triomphe::Arc;
 
 use super::LogState;
@@ -46,6 +46,16 @@ impl PinScanner {
         let pins = self.iter_pins(request.file.id..=request.file.id);
         pins.filter(|(key, _)| request.version.is_none_or(|version| version == key.version))
             .map(|(_, id)| id)
+            .collect()
+    }
+
+    /// Returns the versions of `file` that a lease of the token `token_id` pins.
+    pub fn list_token_pins(&self, file: FileId, token_id: u64) -> Vec<Version> {
+        let leases = self.leases.iter().map(|(_, lease)| lease);
+        leases
+            .filter(|lease| lease.caller.as_ref().is_some_and(|caller| caller.token_id == token_id))
+            .flat_map(|lease| lease.results.iter_pins())
+            .filter_map(|(_, pinned_file, version)| (pinned_file == file).then_some(version))
             .collect()
     }
 

@@ -1,8 +1,10 @@
 //! Requests that take effect at most once (I2), and the settling of their sequences.
 
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
+use piecelog_proto::access::Caller;
 use piecelog_proto::gateway::AddTimedPin;
 use piecelog_proto::log::locks::{ReclaimLocks, SetLock};
 use piecelog_proto::log::{
@@ -51,9 +53,11 @@ impl LogState {
         client: &str,
         secret: Option<LeaseSecret>,
         retry_timeout: Duration,
+        caller: Option<Arc<Caller>>,
     ) -> Output {
         let renewal_ms = self.get_new_renewal_ms();
-        Output::Lease(self.context.leases.open_lease(client, secret, renewal_ms, retry_timeout))
+        let leases = &mut self.context.leases;
+        Output::Lease(leases.open_lease(client, secret, renewal_ms, retry_timeout, caller))
     }
 
     fn get_max_settled_ranges(&self) -> usize {

@@ -83,6 +83,7 @@ impl Harness {
     /// Opens the lease that later requests use.
     pub fn open_lease(&mut self) -> LeaseId {
         let Ok(Output::Lease(lease)) = self.apply(Command::OpenLease {
+            caller: None,
             client: "test".into(),
             secret: None,
             retry_timeout: Duration::ZERO,

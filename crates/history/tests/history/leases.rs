@@ -61,7 +61,8 @@ fn results_outlive_an_ended_lease_for_the_retry_timeout_of_its_client_up_to_a_da
     for (timeout_minutes, expected_minutes) in [(1, 15), (120, 120), (1_000_000, 24 * 60)] {
         let mut harness = Harness::default();
         let (client, retry_timeout) = (String::new(), Duration::from_mins(timeout_minutes));
-        let output = harness.apply(Command::OpenLease { client, secret: None, retry_timeout });
+        let output =
+            harness.apply(Command::OpenLease { caller: None, client, secret: None, retry_timeout });
         let Ok(Output::Lease(lease)) = output else { panic!("{output:?}") };
         harness.lease = lease;
         let commit = Command::Commit(create_append(&mut harness));
@@ -198,6 +199,7 @@ fn secret_of_a_lease_survives_a_snapshot() {
     let mut harness = Harness::default();
     let secret = LeaseSecret([1; 8]);
     let output = harness.apply(Command::OpenLease {
+        caller: None,
         client: "test".into(),
         secret: Some(secret),
         retry_timeout: Duration::ZERO,

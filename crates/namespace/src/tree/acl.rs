@@ -1,9 +1,10 @@
 //! POSIX access control lists, in the format of the extended attributes of Linux.
 //!
 //! The store keeps an access ACL consistent with the mode, and passes a default ACL on to new inodes.
-//! Only the kernel of a mount enforces them.
+//! The kernel of a mount enforces them, and so do servers for a token with a UID.
 
 use bytes::Bytes;
+use piecelog_proto::access::TokenUser;
 use piecelog_proto::{Result, require};
 
 /// The format version, in little-endian order like all fields.
@@ -43,6 +44,31 @@ impl Acl {
     pub(super) fn get_permission_bits(&self) -> u16 {
         let permissions = self.find_mode_indexes().map(|index| self.0[index][PERMISSIONS_OFFSET]);
         permissions.into_iter().fold(0, |bits, class_bits| bits << 3 | u16::from(class_bits))
+    }
+
+    /// Applies the algorithm of acl(5) to a `user` who does not own the inode.
+    pub(super) fn permits_non_owner(
+        &self,
+        user: &TokenUser,
+        group_id: u32,
+        permission: u16,
+    ) -> bool {
+        let entries = self.0.iter().map(|&[tag, _, bits, _, id @ ..]| {
+            (tag, u16::from(bits) & permission == permission, u32::from_le_bytes(id))
+        });
+        let find_class = |is_match: &dyn Fn(u8, u32) -> bool| {
+            entries.clone().filter(|&(tag, _, id)| is_match(tag, id)).map(|entry| entry.1).max()
+        };
+        let is_member = |tag, id| match tag {
+            OWNING_GROUP_TAG => user.group_ids.contains(&group_id),
+            GROUP_TAG => user.group_ids.contains(&id),
+            _ => false,
+        };
+        let named_user = find_class(&|tag, id| tag == USER_TAG && id == user.user_id);
+        match named_user.or_else(|| find_class(&is_member)) {
+            Some(is_granted) => is_granted && find_class(&|tag, _| tag == MASK_TAG) != Some(false),
+            None => find_class(&|tag, _| tag == OTHER_TAG) == Some(true),
+        }
     }
 
     pub(super) fn set_permission_bits(&mut self, mode: u16) {

@@ -6,15 +6,16 @@ use bytes::Bytes;
 use piecelog_proto::limits::MAX_NAME_BYTES;
 use piecelog_proto::namespace::{
     ACCESS_ACL_NAME, AttributeChanges, ChangeOptions, DEFAULT_ACL_NAME, ExtendedAttributeChange,
-    Inode, InodeChange, Location, MAX_EXTENDED_ATTRIBUTE_BYTES,
+    Inode, InodeChange, Location, MAX_EXTENDED_ATTRIBUTE_BYTES, Owner,
 };
 use piecelog_proto::{InodeId, Result, format_error, require};
 
 use super::acl::Acl;
+use super::scoped::DEFAULT_OWNER;
 use super::{ChangeContext, DirectoryTree, validate_mode};
 
 const SETUID_BIT: u16 = 0o4000;
-const SETGID_BIT: u16 = 0o2000;
+pub(crate) const SETGID_BIT: u16 = 0o2000;
 const GROUP_EXECUTE_BIT: u16 = 0o010;
 const PERMISSION_BITS: u16 = 0o777;
 /// Applies to a change without a `creation_mode`.
@@ -128,7 +129,24 @@ impl DirectoryTree {
         self.update_inode(id, |inode| (inode.mode, inode.owner) = (mode, options.creation_owner));
     }
 
-    fn find_acl(&self, id: InodeId, name: &str) -> Option<(Acl, Bytes)> {
+    /// Makes `creator` the owner of the new inode `id`, with the group of a setgid `directory`.
+    pub(super) fn assign_creator(&mut self, id: InodeId, directory: InodeId, creator: Owner) {
+        let directory = self.get_existing_inode(directory);
+        self.update_inode(id, |inode| {
+            let mut group_id = creator.group_id;
+            if directory.mode & SETGID_BIT != 0 {
+                group_id = directory.owner.unwrap_or(DEFAULT_OWNER).group_id;
+                if inode.is_directory() {
+                    inode.mode |= SETGID_BIT;
+                } else if group_id != creator.group_id {
+                    inode.mode &= !SETGID_BIT;
+                }
+            }
+            inode.owner = Some(Owner { group_id, ..creator });
+        });
+    }
+
+    pub(super) fn find_acl(&self, id: InodeId, name: &str) -> Option<(Acl, Bytes)> {
         let value = self.details.get(&id)?.extended_attributes.get(name)?;
         Some((Acl::parse(value).ok()?, value.clone()))
     }

@@ -5,15 +5,16 @@ use std::sync::Arc;
 use piecelog_proto::limits::MAX_PATH_BYTES;
 use piecelog_proto::namespace::{
     CacheId, ChangeOptions, EntryKey, EntryKind, Inode, InodeChange, InodeDetails, Location,
-    MAX_LINK_COUNT, ModificationTime, NamespaceEvent,
+    MAX_LINK_COUNT, ModificationTime, NamespaceEvent, Owner,
 };
 use piecelog_proto::{InodeId, Result, format_error, require};
 
 use super::{
-    DirectoryTree, FIRST_REVISION, InodeRecord, Resolution, StoredInode, describe_existing_entry,
-    describe_missing_entry, describe_unexpected_directory,
+    DirectoryTree, FIRST_REVISION, FormerEntry, InodeRecord, Resolution, StoredInode,
+    describe_existing_entry, describe_missing_entry, describe_unexpected_directory,
 };
 use crate::FILE_COUNTER_BITS;
+use crate::permissions::find_creator;
 
 /// What all changes of one command share.
 #[derive(Clone, Copy)]
@@ -23,9 +24,15 @@ pub(crate) struct ChangeContext {
     /// The revision that the tree has after any change.
     pub revision: u64,
     pub author: Option<CacheId>,
+    /// The owner of every new inode, if the token has a UID.
+    pub creator: Option<Owner>,
 }
 
 impl ChangeContext {
+    pub fn with_options(self, options: &ChangeOptions) -> Self {
+        Self { author: options.author, creator: find_creator(options), ..self }
+    }
+
     /// Returns whether the command was logged by format 1 to 3, which had no inode table.
     pub fn is_legacy(self) -> bool {
         self.feature_level < 4
@@ -34,8 +41,13 @@ impl ChangeContext {
 
 impl DirectoryTree {
     pub(crate) fn begin_command(&self, unix_ms: u64, feature_level: u32) -> ChangeContext {
-        let context =
-            ChangeContext { unix_ms, feature_level, revision: self.revision, author: None };
+        let context = ChangeContext {
+            unix_ms,
+            feature_level,
+            revision: self.revision,
+            author: None,
+            creator: None,
+        };
         ChangeContext { revision: self.revision + u64::from(!context.is_legacy()), ..context }
     }
 
@@ -232,6 +244,7 @@ impl DirectoryTree {
     /// Removes an inode that has no entry, if it exists.
     pub(crate) fn discard_inode(&mut self, id: InodeId) {
         self.details.remove(&id);
+        self.former_entries.remove(&id);
         let entry = self.inodes.remove(&id).and_then(|stored| stored.entry.clone());
         assert!(entry.is_none(), "inode {id} is discarded while it has the entry {entry:?}");
     }
@@ -251,6 +264,9 @@ impl DirectoryTree {
         let id = self.detach_entry(&entry, context);
         if self.get_entry(id).is_some() {
             self.record_rename(id, context);
+        } else if !context.is_legacy() {
+            let (directory, path) = (entry.directory, self.build_path(&entry));
+            self.former_entries.insert(id, FormerEntry { directory, path });
         }
         let inode = self.record_event(id, InodeChange::Unlinked(entry), context);
         if inode.link_count == 0 && inode.get_file().is_none() {
@@ -309,6 +325,9 @@ impl DirectoryTree {
     ) -> Inode {
         self.insert_inode(inode, context);
         self.initialize_attributes(inode.id, entry.directory, options);
+        if let Some(creator) = context.creator {
+            self.assign_creator(inode.id, entry.directory, creator);
+        }
         self.link_inode(inode.id, entry, context)
     }
 
@@ -318,6 +337,7 @@ impl DirectoryTree {
             "{entry:?} exists, so inode {id} cannot have it"
         );
         let inode = self.update_inode(id, |inode| inode.link_count += 1);
+        self.former_entries.remove(&id);
         self.record_modification(entry.directory, inode.is_directory().into(), context);
         match &mut self.get_stored_inode_mut(id).entry {
             Some(_) => self.store_further_entry(id, entry),

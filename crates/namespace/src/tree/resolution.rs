@@ -37,7 +37,7 @@ impl DirectoryTree {
         self.walk_path(location, false, drop)
     }
 
-    fn walk_path<'a>(
+    pub(super) fn walk_path<'a>(
         &'a self,
         location: &'a Location,
         may_follow_last: bool,

@@ -1,10 +1,13 @@
 //! The request that changes the namespace.
 
+use std::sync::Arc;
+
 use serde::{Deserialize, Serialize};
 
 use super::{
     CacheId, ExtendedAttributeChange, Inode, Location, ModificationTime, Owner, SpecialKind,
 };
+use crate::access::Caller;
 use crate::log::LeaseHandle;
 use crate::{FileKey, GroupId, InodeId, Version};
 
@@ -142,6 +145,9 @@ pub struct ChangeOptions {
     /// The cache of the sender. A removal with one does not wait until open handles are refused.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub author: Option<CacheId>,
+    /// Set by the root leader, which discards the value of a client.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub caller: Option<Arc<Caller>>,
     /// Holds the file that the change creates, so that no removal can precede the hold.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub creation_hold: Option<CreationHold>,

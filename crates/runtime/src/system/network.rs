@@ -19,7 +19,7 @@ use tokio::time::{sleep, timeout};
 
 use self::resolver::Resolver;
 use self::socket::configure_stream;
-pub use self::socket::{poll_send_file, set_read_threshold};
+pub use self::socket::{find_peer_address, poll_send_file, set_read_threshold};
 use crate::network::CONNECT_TIMEOUT;
 use crate::{Listener, Network, Stream};
 

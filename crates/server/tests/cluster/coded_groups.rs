@@ -215,6 +215,7 @@ fn a_delayed_upload_does_not_replace_the_shard_of_a_later_slot() {
         let upload_shard = async |slot, epoch| {
             let shard = encode_piece(&create_content()[..PIECE_BYTES], 4, 2).remove(slot);
             let request = UploadPart {
+                capability: None,
                 piece,
                 storage_group,
                 epoch,
@@ -234,8 +235,10 @@ fn a_delayed_upload_does_not_replace_the_shard_of_a_later_slot() {
         assert_eq!(upload_shard(0, group.current.epoch).await, Ok(()));
         let fragment = Fragment { piece, offset: 0, length: 100 };
         let parts = [0, 1].map(|slot| (fragment, PartKind::Slot(slot))).into();
-        let (request, member) =
-            (FetchParts { parts, min_length: u32::MAX }, group.current.members[0]);
+        let (request, member) = (
+            FetchParts { parts, min_length: u32::MAX, capabilities: Vec::new() },
+            group.current.members[0],
+        );
         let statuses = client.router().call_member(member, &request, Duration::from_secs(5)).await;
         assert!(matches!(
             statuses.unwrap()[..],

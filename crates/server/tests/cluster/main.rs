@@ -43,6 +43,7 @@ mod recovery;
 mod rename_order;
 mod replaced_files;
 mod replaced_machines;
+mod restricted_tokens;
 mod root_partition;
 mod scale;
 mod security;

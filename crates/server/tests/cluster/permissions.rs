@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use crate::fixture::run_cluster;
+use crate::restricted_tokens::create_restricted_access;
 use crate::security::create_access;
 
 /// A body that no method can decode. `InvalidArgument` therefore shows that it was permitted.
@@ -43,6 +44,8 @@ macro_rules! list_methods {
 
 /// The lowest role that may use each method number.
 const EXPECTED_ROLES: &[(u16, Role, Sender)] = list_methods! {
+    Reader: 141;
+    Node: 140 32908;
     Admin: 229;
     Reader: 324 328;
     Writer: 325 326 327;
@@ -87,5 +90,38 @@ fn exactly_the_permitted_roles_reach_each_method() {
                 assert!(is_expected, "{} with the role {role:?} gave {result:?}", method.name);
             }
         }
+    });
+}
+
+/// The methods whose use by a restricted token has been reviewed. See `piecelog_proto::access`.
+const RESTRICTED_METHODS: &[&[u16]] = &[
+    &[100, 141, 200, 201, 202, 203, 204, 206, 207, 240, 241, 242, 243],
+    &[300, 301, 302, 303, 304, 305, 306, 317, 318, 320, 321, 322, 323, 324, 325, 326, 327, 328],
+    &[400, 401, 402, 900, 901, 902, 903, 904, 905, 906, 907, 908, 913, 1000, 1002],
+];
+
+#[test]
+fn a_restricted_token_reaches_only_the_reviewed_methods() {
+    run_cluster(3, async |cluster, admin| {
+        let served = call_node(admin.router().pool(), GetRequestStatistics {}).await.unwrap();
+        let access = create_restricted_access(cluster, admin, &["/"], None).await;
+        let environment = cluster.environment.clone();
+        let pool = ConnectionPool::new(environment, &access, PoolOptions::default()).unwrap();
+        for method in &served {
+            let (_, _, send) = EXPECTED_ROLES.iter().find(|row| row.0 == method.method).unwrap();
+            let expected = match RESTRICTED_METHODS.concat().contains(&method.method) {
+                true => ErrorKind::InvalidArgument,
+                false => ErrorKind::PermissionDenied,
+            };
+            let result = send(&pool).await;
+            let is_expected =
+                matches!(&result, Err(RpcError::Failed(error)) if error.kind == expected);
+            assert!(is_expected, "{} ({}) gave {result:?}", method.name, method.method);
+        }
+        // Only a relay may state the identity of another client.
+        let result = call_node(&pool, Malformed::<{ 200 | 1 << 14 }>([0xff; 32])).await;
+        assert!(
+            matches!(result, Err(RpcError::Failed(error)) if error.message.contains("only a node"))
+        );
     });
 }

@@ -22,7 +22,9 @@ pub async fn create_access(
     lifetime: Option<Duration>,
 ) -> Result<ClusterAccess> {
     let id = cluster.environment.generate_random();
-    let token = call_root(admin, CreateToken { id, name: name.into(), role, lifetime }).await?;
+    let token =
+        call_root(admin, CreateToken { id, name: name.into(), role, lifetime, scope: None })
+            .await?;
     Ok(ClusterAccess { token: token.into(), ..cluster.configs.client.clone() })
 }
 

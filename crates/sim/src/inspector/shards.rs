@@ -85,6 +85,7 @@ impl Inspector {
                 data[0] ^= u8::from(Some(slot) == wrong_slot);
                 let (epoch, checksums) = (group.current.epoch, compute_chunk_checksums(&data));
                 let request = UploadPart {
+                    capability: None,
                     piece: id,
                     storage_group,
                     epoch,
@@ -157,8 +158,11 @@ impl Inspector {
         slot: u8,
     ) -> Result<Option<ShardData>> {
         let fragment = Fragment { piece, offset: 0, length: MAX_PIECE_BYTES as u32 };
-        let request =
-            FetchParts { parts: vec![(fragment, PartKind::Stripes(slot))], min_length: u32::MAX };
+        let request = FetchParts {
+            parts: vec![(fragment, PartKind::Stripes(slot))],
+            min_length: u32::MAX,
+            capabilities: Vec::new(),
+        };
         let (mut statuses, data) =
             self.call_with_payload(node, request, Default::default()).await?;
         let Some(FragmentStatus::Stripes(header)) = statuses.pop() else { return Ok(None) };

@@ -220,6 +220,7 @@ impl Fixture {
         let (piece, data) = (create_piece_id(sequence), create_piece_data(sequence));
         let checksums = compute_chunk_checksums(&data);
         let request = UploadPart {
+            capability: None,
             piece,
             storage_group: STORAGE_GROUP,
             epoch,

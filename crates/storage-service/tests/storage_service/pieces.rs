@@ -16,7 +16,7 @@ fn create_fragment(sequence: u64, offset: u32, length: u32) -> Fragment {
 
 fn create_fetch(fragments: Vec<Fragment>) -> FetchParts {
     let parts = fragments.into_iter().map(|fragment| (fragment, PartKind::Copy)).collect();
-    FetchParts { parts, min_length: u32::MAX }
+    FetchParts { parts, min_length: u32::MAX, capabilities: Vec::new() }
 }
 
 /// Changes one byte in each record of a stored piece. An upload that overlaps with the piece's repair

@@ -4,6 +4,7 @@
 use std::cmp::Reverse;
 
 use bytes::Bytes;
+use piecelog_proto::access::Capability;
 use piecelog_proto::cluster::ClusterMap;
 use piecelog_proto::limits::MAX_FETCH_FRAGMENTS;
 use piecelog_proto::storage::{Fragment, FragmentStatus, PartKind};
@@ -111,6 +112,10 @@ impl<'a> FetchPlanner<'a> {
     pub(super) fn list_requests(&self, batch: &Batch) -> Vec<(Fragment, PartKind)> {
         let entries = batch.entries.iter();
         entries.map(|&(index, kind)| (self.reads[index].get_request(kind), kind)).collect()
+    }
+
+    pub(super) fn list_capabilities(&self, batch: &Batch) -> Vec<Capability> {
+        batch.entries.iter().map(|&(index, _)| self.reads[index].fragment.capability).collect()
     }
 
     /// Verifies and decodes the response to `batch`, which is empty if the call failed.

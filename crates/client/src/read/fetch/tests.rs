@@ -61,7 +61,8 @@ impl Model {
     /// Asserts that any data is right, and returns the size of each request.
     fn read_span(&self, (offset, length): (u32, u32)) -> Result<Vec<usize>, ErrorKind> {
         let span = Fragment { piece: build_location(1).id, offset, length };
-        let fragments = [LocatedFragment { span, storage_group: CODED_GROUP }];
+        let fragments =
+            [LocatedFragment { span, storage_group: CODED_GROUP, capability: Default::default() }];
         let mut planner = FetchPlanner::new(&self.map, &self.peers, &fragments, (1, 2)).unwrap();
         let mut request_sizes = Vec::new();
         while !planner.is_complete() {

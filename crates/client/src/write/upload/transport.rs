@@ -5,6 +5,7 @@ use std::task::{Context, Poll, ready};
 
 use bytes::Bytes;
 use piecelog_erasure::EncodedPiece;
+use piecelog_proto::access::Capability;
 use piecelog_proto::checksum::{ChunkChecksums, compute_chunk_checksums};
 use piecelog_proto::cluster::ClusterMap;
 use piecelog_proto::storage::{UploadCause, UploadPart};
@@ -24,6 +25,7 @@ pub(super) struct OpenAttempt<'a> {
     pub(super) state: Attempt,
     pub(super) start_time: Instant,
     pub(super) is_hedge: bool,
+    pub(super) capability: Option<Capability>,
     piece: PieceId,
     cause: UploadCause,
     content: Content,
@@ -66,6 +68,7 @@ impl<'a> OpenAttempt<'a> {
             state,
             start_time,
             is_hedge: false,
+            capability: None,
             piece,
             cause,
             content,
@@ -92,9 +95,9 @@ impl<'a> OpenAttempt<'a> {
                 (payload, checksums, Some((shards.get_shard(slot), stripe_checksums)))
             }
         };
-        let Self { piece, group: storage_group, cause, .. } = *self;
+        let Self { piece, group: storage_group, cause, capability, .. } = *self;
         let epoch = self.state.epoch;
-        (UploadPart { piece, storage_group, epoch, checksums, cause, shard }, payload)
+        (UploadPart { piece, storage_group, epoch, checksums, cause, shard, capability }, payload)
     }
 
     /// Records the next response in `state`, and returns its sender and its error.

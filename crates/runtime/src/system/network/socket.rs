@@ -131,6 +131,11 @@ fn poll_send(
     }
 }
 
+/// Returns `None` unless `stream` is a TCP socket.
+pub fn find_peer_address(stream: &dyn Stream) -> Option<std::net::IpAddr> {
+    Some(find_socket(stream)?.peer_addr().ok()?.ip().to_canonical())
+}
+
 /// Makes a TCP socket wake its reader only once `byte_count` bytes have arrived (`SO_RCVLOWAT`).
 pub fn set_read_threshold(stream: &dyn Stream, byte_count: usize) -> io::Result<()> {
     let socket = find_socket(stream).ok_or(io::ErrorKind::Unsupported)?;

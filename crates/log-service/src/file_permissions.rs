@@ -1,0 +1,173 @@
+//! Checks the requests of restricted tokens against what the root group says about their files.
+//!
+//! A replica keeps each answer for [`VALIDITY_DURATION`], and renews it in the background while it is in
+//! use. A denial, and the first request of a connection, always get a new answer. Without a majority of
+//! the root group, the newest known answer stays in force, so that open files stay usable.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use piecelog_proto::access::{Caller, FileAccess, FilePermissions, GetFilePermissions};
+use piecelog_proto::{FileId, FileKey, GroupId, RpcError, format_error};
+use piecelog_rpc::ClientIdentity;
+use rustc_hash::FxHashMap;
+use tokio::time::Instant;
+
+use super::LogGroup;
+
+const VALIDITY_DURATION: Duration = Duration::from_secs(5);
+/// With the two timeouts, a renewal ends within [`VALIDITY_DURATION`].
+const RENEWAL_AGE: Duration = Duration::from_secs(3);
+const MAJORITY_TIMEOUT: Duration = Duration::from_secs(1);
+const REPLICA_TIMEOUT: Duration = Duration::from_millis(500);
+/// An answer that has not been renewed or extended for this long is never used again.
+const MAX_FALLBACK_AGE: Duration = Duration::from_secs(600);
+const MAX_ENTRY_COUNT: usize = 1 << 18;
+
+/// By token ID and file.
+#[derive(Default)]
+pub(super) struct PermissionCache(Mutex<FxHashMap<(u64, FileId), CacheEntry>>);
+
+struct CacheEntry {
+    permissions: FilePermissions,
+    /// When the request for `permissions` began.
+    request_time: Instant,
+    is_renewing: bool,
+}
+
+impl PermissionCache {
+    /// Keeps the answer with the higher revision, and returns it.
+    fn merge_answer(
+        &self,
+        key: (u64, FileId),
+        answer: Option<FilePermissions>,
+        request_time: Instant,
+    ) -> Option<FilePermissions> {
+        let mut entries = self.0.lock();
+        let known =
+            entries.remove(&key).filter(|old| old.request_time.elapsed() < MAX_FALLBACK_AGE);
+        let known = known.map(|entry| entry.permissions);
+        let permissions = known.into_iter().chain(answer).max_by_key(|answer| answer.revision)?;
+        if entries.len() >= MAX_ENTRY_COUNT {
+            entries.retain(|_, entry| entry.request_time.elapsed() < VALIDITY_DURATION);
+            if entries.len() >= MAX_ENTRY_COUNT / 2 {
+                entries.clear();
+            }
+        }
+        let entry =
+            CacheEntry { permissions: permissions.clone(), request_time, is_renewing: false };
+        entries.insert(key, entry);
+        Some(permissions)
+    }
+}
+
+impl LogGroup {
+    /// Returns false if the request must await [`Self::check_file_access`].
+    pub(super) fn has_cached_permission(
+        self: &Arc<Self>,
+        client: &ClientIdentity,
+        file: FileKey,
+        access: FileAccess,
+    ) -> bool {
+        let mut entries = self.permission_cache.0.lock();
+        let Some(entry) = entries.get_mut(&(client.caller.token_id, file.id)) else { return false };
+        let age = entry.request_time.elapsed();
+        if age >= VALIDITY_DURATION
+            || Some(entry.request_time) <= client.connection_time
+            || !entry.permissions.permits(access, client.checks_modes)
+        {
+            return false;
+        }
+        if age >= RENEWAL_AGE && !std::mem::replace(&mut entry.is_renewing, true) {
+            let (group, caller) = (self.clone(), client.caller.clone());
+            let renewal = async move { group.fetch_permissions(&caller, file).await };
+            self.context.environment.spawn(renewal).detach();
+        }
+        true
+    }
+
+    pub(super) async fn check_file_access(
+        &self,
+        client: &ClientIdentity,
+        file: FileKey,
+        access: FileAccess,
+    ) -> Result<(), RpcError> {
+        let (permissions, is_confirmed) = self.fetch_permissions(&client.caller, file).await;
+        if permissions.permits(access, client.checks_modes) {
+            return Ok(());
+        }
+        let id = file.id;
+        if !is_confirmed {
+            let message =
+                format!("the root group has not confirmed the access to the file with ID {id}");
+            return Err(RpcError::Refused(message));
+        }
+        if !permissions.has_inode {
+            return self.check_access_without_inode(&client.caller, id, access).await;
+        }
+        let action = match access {
+            FileAccess::Stat => "look up",
+            FileAccess::Lock => "lock",
+            FileAccess::Read | FileAccess::ReadVersion(_) => "read",
+            FileAccess::Write => "change",
+        };
+        Err(format_error!(
+            PermissionDenied,
+            "the token {:?} may not {action} the file with ID {id}",
+            client.caller.token_name
+        )
+        .into())
+    }
+
+    /// A file without an inode may be spare, an incomplete clone, or about to be deleted. Once it is
+    /// deleted, only pinned versions remain, and a repeated change must still get its stored result (I2).
+    async fn check_access_without_inode(
+        &self,
+        caller: &Caller,
+        id: FileId,
+        access: FileAccess,
+    ) -> Result<(), RpcError> {
+        self.replica.wait_for_read_barrier().await?;
+        if !self.replica.read_state().is_deleted(id) {
+            return Err(RpcError::Refused(format!("the file with ID {id} has no inode")));
+        }
+        match access {
+            FileAccess::Stat | FileAccess::Lock | FileAccess::Write => Ok(()),
+            FileAccess::ReadVersion(version)
+                if self.list_token_pins(caller, id).contains(&version) =>
+            {
+                Ok(())
+            }
+            FileAccess::Read | FileAccess::ReadVersion(_) => {
+                Err(format_error!(NotFound, "the file with ID {id} has been removed").into())
+            }
+        }
+    }
+
+    /// Also returns whether a majority of the root group has confirmed the permissions.
+    async fn fetch_permissions(&self, caller: &Caller, file: FileKey) -> (FilePermissions, bool) {
+        let scope = caller.scope.clone().expect("only a restricted token is checked");
+        let mut request = GetFilePermissions { scope, file, allow_stale: false };
+        let (context, request_time) = (&self.context, Instant::now());
+        let deadline = request_time + MAJORITY_TIMEOUT;
+        let mut answer = context.call_group_until(GroupId::ROOT, &request, deadline).await.ok();
+        let is_confirmed = answer.is_some();
+        if !is_confirmed {
+            request.allow_stale = true;
+            let deadline = Instant::now() + REPLICA_TIMEOUT;
+            answer = context.call_group_directly(GroupId::ROOT, &request, deadline).await.ok();
+        }
+        if let Some(answer) = answer.as_mut().filter(|answer| !answer.has_inode) {
+            answer.readable_versions.extend(self.list_token_pins(caller, file.id));
+        }
+        let key = (caller.token_id, file.id);
+        let permissions = self.permission_cache.merge_answer(key, answer, request_time);
+        (permissions.unwrap_or_default(), is_confirmed)
+    }
+
+    fn list_token_pins(&self, caller: &Caller, file: FileId) -> Vec<piecelog_proto::Version> {
+        let scanner = self.replica.read_state().create_pin_scanner();
+        scanner.list_token_pins(file, caller.token_id)
+    }
+}

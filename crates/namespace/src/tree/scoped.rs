@@ -1,0 +1,332 @@
+//! The directory tree as a restricted token may see and change it.
+//!
+//! An inode is *visible* if one of its paths lies in or above a path of the token, and the token may
+//! search every directory on that path. This does not depend on how a request names the inode, so a
+//! guessed ID or a symbolic link gives no further access.
+
+use std::collections::BTreeMap;
+
+use piecelog_proto::access::{FilePermissions, TokenScope, TokenUser};
+use piecelog_proto::namespace::{
+    ACCESS_ACL_NAME, EntryKey, Inode, InodeChange, Location, NamespaceEvent, Owner,
+};
+use piecelog_proto::{Error, FileKey, InodeId, Result, format_error};
+use serde::{Deserialize, Serialize};
+
+use super::{DirectoryTree, Resolution};
+
+pub(crate) const READ: u16 = 4;
+pub(crate) const WRITE: u16 = 2;
+const SEARCH: u16 = 1;
+const STICKY_BIT: u16 = 0o1000;
+pub(crate) const DEFAULT_OWNER: Owner = Owner { user_id: 0, group_id: 0 };
+
+/// The last entry of a file that has no entry any more, but may be open.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct FormerEntry {
+    pub directory: InodeId,
+    pub path: String,
+}
+
+/// Where a visible entry lies, relative to the paths of the token.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Position {
+    /// With the path of the entry, which is empty for the root directory. The token can only look
+    /// the entry up, and list those of its children that are visible.
+    Above(String),
+    Inside,
+}
+
+pub struct ScopedTree<'a> {
+    tree: &'a DirectoryTree,
+    scope: &'a TokenScope,
+    /// The results of [`Self::enter_directory`].
+    directories: BTreeMap<InodeId, Option<Position>>,
+}
+
+impl DirectoryTree {
+    pub fn restrict<'a>(&'a self, scope: &'a TokenScope) -> ScopedTree<'a> {
+        ScopedTree { tree: self, scope, directories: BTreeMap::new() }
+    }
+}
+
+impl<'a> ScopedTree<'a> {
+    /// Succeeds if the token may learn what `location` names, or why it names nothing.
+    pub fn check_lookup(&mut self, location: &Location) -> Result<()> {
+        self.resolve_visible(location, true).map(drop)
+    }
+
+    /// Returns whether the token may list the entries of `directory`.
+    pub fn is_listable(&mut self, directory: &Inode) -> bool {
+        self.enter_directory(directory.id).is_some() && self.has_permission(directory, READ)
+    }
+
+    pub fn is_entry_visible(&mut self, entry: &EntryKey) -> bool {
+        self.locate_entry(entry).is_some()
+    }
+
+    pub fn is_readable(&mut self, inode: &Inode) -> bool {
+        self.locate_inode(inode) == Some(Position::Inside) && self.has_permission(inode, READ)
+    }
+
+    /// Returns the only names that are visible in `directory`, or `None` if all of them are.
+    pub fn list_visible_names(&mut self, directory: InodeId) -> Option<Vec<&'a str>> {
+        let path = match self.enter_directory(directory) {
+            Some(Position::Inside) => return None,
+            Some(Position::Above(path)) => path,
+            None => return Some(Vec::new()),
+        };
+        let find_name =
+            |prefix: &'a str| prefix.strip_prefix(&path)?.strip_prefix('/')?.split('/').next();
+        let mut names =
+            Vec::from_iter(self.scope.paths.iter().filter_map(|prefix| find_name(prefix.as_str())));
+        names.sort_unstable();
+        names.dedup();
+        Some(names)
+    }
+
+    pub fn get_file_permissions(&mut self, file: FileKey) -> FilePermissions {
+        let inode = self.tree.get_inode(&InodeId::from(file.id).into()).ok();
+        let inode = inode.filter(|inode| inode.get_file() == Some(file));
+        let visible = inode.filter(|inode| self.locate_inode(inode) == Some(Position::Inside));
+        FilePermissions {
+            revision: self.tree.get_revision(),
+            has_inode: inode.is_some(),
+            is_visible: visible.is_some(),
+            is_readable: visible.is_some_and(|inode| self.has_permission(&inode, READ)),
+            is_writable: visible.is_some_and(|inode| self.has_permission(&inode, WRITE)),
+            is_owned: visible.is_some_and(|inode| self.is_owner(&inode)),
+            readable_versions: Vec::new(),
+        }
+    }
+
+    /// Returns what the token may learn of `event`. It judges each entry by its directory as it is now.
+    pub fn filter_event(&mut self, event: NamespaceEvent) -> Option<NamespaceEvent> {
+        let tree = self.tree;
+        let mut is_listed = |entry: &EntryKey| {
+            let directory = tree.get_inode(&entry.directory.into());
+            directory.is_ok_and(|directory| self.is_listable(&directory))
+                && self.is_entry_visible(entry)
+        };
+        let change = match event.change {
+            InodeChange::Moved { source, target } => match (is_listed(&source), is_listed(&target))
+            {
+                (true, true) => InodeChange::Moved { source, target },
+                (true, false) => InodeChange::Unlinked(source),
+                (false, true) => InodeChange::Linked(target),
+                (false, false) => return None,
+            },
+            InodeChange::AttributesSet => {
+                tree.iter_entries(event.inode).any(is_listed).then_some(event.change)?
+            }
+            change => change.list_entries().into_iter().all(is_listed).then_some(change)?,
+        };
+        Some(NamespaceEvent { change, author: None, ..event })
+    }
+
+    /// Returns the inode at `location` if it exists, which must then lie in a path of the token.
+    pub(crate) fn find_changeable_inode(
+        &mut self,
+        location: &Location,
+        may_follow_last: bool,
+    ) -> Result<Option<Inode>> {
+        match self.resolve_visible(location, may_follow_last)? {
+            Some((resolution, _)) if !resolution.missing_names.is_empty() => Ok(None),
+            Some((resolution, Position::Inside)) => Ok(Some(resolution.inode)),
+            Some((_, Position::Above(_))) => Err(describe_outer_location(location)),
+            None => Ok(None),
+        }
+    }
+
+    /// Succeeds if the token may create `location`, or if the creation fails or has no effect.
+    pub(crate) fn check_creation(&mut self, location: &Location) -> Result<()> {
+        match self.resolve_visible(location, false)? {
+            Some((resolution, _)) if resolution.missing_names.is_empty() => Ok(()),
+            Some((resolution, Position::Inside)) => {
+                self.check_directory(&resolution.inode, location)
+            }
+            Some((_, Position::Above(_))) => Err(describe_outer_location(location)),
+            None => Ok(()),
+        }
+    }
+
+    /// Succeeds if the token may take the entry `location` from its inode, and returns that inode if
+    /// there is one.
+    pub(crate) fn check_unlink(&mut self, location: &Location) -> Result<Option<Inode>> {
+        let Some((Resolution { inode, entry, missing_names, .. }, _)) =
+            self.resolve_visible(location, false)?
+        else {
+            return Ok(None);
+        };
+        if !missing_names.is_empty() || inode.link_count == 0 {
+            return Ok(None);
+        }
+        // An inode ID stands for the first entry of the inode, which need not be the visible one.
+        let entry = entry.filter(|entry| self.locate_entry(entry) == Some(Position::Inside));
+        let entry = entry.ok_or_else(|| describe_outer_location(location))?;
+        let directory = self.tree.get_existing_inode(entry.directory);
+        self.check_directory(&directory, location)?;
+        if directory.mode & STICKY_BIT != 0 && !self.is_owner(&directory) && !self.is_owner(&inode)
+        {
+            return Err(format_error!(
+                PermissionDenied,
+                "{location} belongs to another user, and its directory has the sticky bit"
+            ));
+        }
+        Ok(Some(inode))
+    }
+
+    /// Returns the directory that has or would have the entry `location`, if that exists.
+    pub(crate) fn find_parent(&self, location: &Location) -> Option<InodeId> {
+        let resolution = self.tree.resolve_entry(location).ok()?;
+        match resolution.missing_names.len() {
+            0 => Some(resolution.entry?.directory),
+            length => (length == 1).then_some(resolution.inode.id),
+        }
+    }
+
+    /// Returns `None` if no mode binds the token.
+    pub(crate) fn get_user(&self) -> Option<&'a TokenUser> {
+        self.scope.user.as_ref().filter(|user| user.user_id != 0)
+    }
+
+    pub(crate) fn is_owner(&self, inode: &Inode) -> bool {
+        let owner = inode.owner.unwrap_or(DEFAULT_OWNER);
+        self.get_user().is_none_or(|user| user.user_id == owner.user_id)
+    }
+
+    /// Returns whether the mode or the access ACL of `inode` grants all of the bits `permission`.
+    pub(crate) fn has_permission(&self, inode: &Inode, permission: u16) -> bool {
+        let (Some(user), owner) = (self.get_user(), inode.owner.unwrap_or(DEFAULT_OWNER)) else {
+            return true;
+        };
+        let shift = if user.user_id == owner.user_id {
+            6
+        } else if let Some((acl, _)) = self.tree.find_acl(inode.id, ACCESS_ACL_NAME) {
+            return acl.permits_non_owner(user, owner.group_id, permission);
+        } else if user.group_ids.contains(&owner.group_id) {
+            3
+        } else {
+            0
+        };
+        inode.mode >> shift & permission == permission
+    }
+
+    fn check_directory(&self, directory: &Inode, location: &Location) -> Result<()> {
+        if self.has_permission(directory, WRITE | SEARCH) {
+            return Ok(());
+        }
+        Err(format_error!(
+            PermissionDenied,
+            "the token's user may not write to the directory of {location}"
+        ))
+    }
+
+    /// Fails unless everything that decides the resolution of `location` is visible. Returns `None` if
+    /// the resolution fails.
+    fn resolve_visible<'b>(
+        &mut self,
+        location: &'b Location,
+        may_follow_last: bool,
+    ) -> Result<Option<(Resolution<'b>, Position)>>
+    where
+        'a: 'b,
+    {
+        let (tree, mut inodes) = (self.tree, Vec::new());
+        let result = tree.walk_path(location, may_follow_last, |inode| inodes.push(inode));
+        let describe_denial = || describe_hidden_location(location);
+        if !inodes.iter().all(|inode| self.locate_inode(inode).is_some()) {
+            return Err(describe_denial());
+        }
+        let Ok(resolution) = result else {
+            // The target of a symbolic link may be missing from the last directory.
+            let directory = inodes.last().filter(|inode| inode.is_directory());
+            return match directory.map(|directory| self.enter_directory(directory.id)) {
+                None | Some(Some(Position::Inside)) => Ok(None),
+                Some(_) => Err(describe_denial()),
+            };
+        };
+        let position = match (&resolution.missing_names[..], resolution.entry) {
+            ([], Some(entry)) if inodes.len() > 1 => self.locate_entry(entry),
+            ([], _) => self.locate_inode(&resolution.inode),
+            (names, _) => self.enter_directory(resolution.inode.id).and_then(|position| {
+                names.iter().try_fold(position, |parent, name| self.locate_child(parent, name))
+            }),
+        };
+        Ok(Some((resolution, position.ok_or_else(describe_denial)?)))
+    }
+
+    fn locate_inode(&mut self, inode: &Inode) -> Option<Position> {
+        let tree = self.tree;
+        if inode.id == InodeId::ROOT {
+            return self.locate_path(String::new());
+        }
+        if inode.link_count > 0 {
+            return tree.iter_entries(inode.id).filter_map(|entry| self.locate_entry(entry)).max();
+        }
+        // The directory may have been removed since, and its mode with it.
+        let FormerEntry { directory, path } = tree.former_entries.get(&inode.id)?;
+        let is_reachable = self.is_owner(inode) || self.enter_directory(*directory).is_some();
+        self.locate_path(path.clone()).filter(|_| is_reachable)
+    }
+
+    fn locate_entry(&mut self, entry: &EntryKey) -> Option<Position> {
+        let parent = self.enter_directory(entry.directory)?;
+        self.locate_child(parent, &entry.name)
+    }
+
+    /// Returns the position of the directory `id` if it is visible and the token may search it.
+    fn enter_directory(&mut self, id: InodeId) -> Option<Position> {
+        let (tree, mut descendants, mut ancestor) = (self.tree, Vec::new(), id);
+        let mut position = loop {
+            if let Some(position) = self.directories.get(&ancestor) {
+                break position.clone();
+            }
+            let Some(entry) = tree.get_entry(ancestor) else {
+                let is_searchable = ancestor == InodeId::ROOT
+                    && self.has_permission(&tree.get_existing_inode(ancestor), SEARCH);
+                break self.locate_path(String::new()).filter(|_| is_searchable);
+            };
+            descendants.push((ancestor, &entry.name));
+            ancestor = entry.directory;
+        };
+        for (id, name) in descendants.into_iter().rev() {
+            position = (position.and_then(|parent| self.locate_child(parent, name)))
+                .filter(|_| self.has_permission(&tree.get_existing_inode(id), SEARCH));
+            self.directories.insert(id, position.clone());
+        }
+        position
+    }
+
+    fn locate_child(&self, parent: Position, name: &str) -> Option<Position> {
+        match parent {
+            Position::Inside => Some(Position::Inside),
+            Position::Above(path) => self.locate_path(path + "/" + name),
+        }
+    }
+
+    fn locate_path(&self, path: String) -> Option<Position> {
+        let mut prefixes =
+            self.scope.paths.iter().map(|prefix| prefix.as_str().trim_end_matches('/'));
+        if self.scope.paths.is_empty() || prefixes.clone().any(|prefix| is_within(&path, prefix)) {
+            return Some(Position::Inside);
+        }
+        prefixes.any(|prefix| is_within(prefix, &path)).then_some(Position::Above(path))
+    }
+}
+
+fn is_within(path: &str, ancestor: &str) -> bool {
+    path.strip_prefix(ancestor).is_some_and(|rest| rest.is_empty() || rest.starts_with('/'))
+}
+
+fn describe_outer_location(location: &Location) -> Error {
+    format_error!(PermissionDenied, "{location} is outside the token's paths")
+}
+
+/// One message covers both causes, because the cause could reveal whether an entry exists.
+fn describe_hidden_location(location: &Location) -> Error {
+    format_error!(
+        PermissionDenied,
+        "{location} is outside the token's paths, or in a directory that its user may not search"
+    )
+}

@@ -1,0 +1,182 @@
+//! Modes, ACLs and ownership for a token with a UID.
+
+use std::time::Duration;
+
+use piecelog_client::{Client, ClientOptions, NewTag};
+use piecelog_proto::namespace::{
+    ACCESS_ACL_NAME, ChangeOptions, EntrySelection, ExtendedAttributeChange, FillCache, Location,
+    NamespaceChange, Owner,
+};
+use piecelog_proto::{Result, log::VersionSelector};
+use tokio::time::sleep;
+
+use super::{
+    assert_denied, connect_restricted, create_file, create_restricted_access, set_attributes,
+};
+use crate::fixture::{call_root, read_text, run_cluster};
+
+const ALICE: Option<&[u32]> = Some(&[1001, 100, 200]);
+const BOB: Option<&[u32]> = Some(&[1002, 300, 200]);
+
+async fn create_shared_directory(admin: &Client, mode: u16) {
+    admin.create_directory("/shared", false).await.unwrap();
+    set_attributes(admin, "/shared", Some(mode), Some((0, 200))).await.unwrap();
+}
+
+async fn get_attributes(client: &Client, path: &str) -> (u16, u32, u32) {
+    let inode = client.lookup_entry(path, false).await.unwrap();
+    (inode.mode, inode.owner.unwrap().user_id, inode.owner.unwrap().group_id)
+}
+
+async fn set_extended_attribute(
+    client: &Client,
+    path: &str,
+    name: &str,
+    value: Vec<u8>,
+) -> Result<()> {
+    let (name, value) = (name.into(), Some(value.into()));
+    let change = ExtendedAttributeChange { name, value, ..Default::default() };
+    let change = NamespaceChange::SetExtendedAttribute { location: Location::parse(path)?, change };
+    client.change_namespace(change).await.map(drop)
+}
+
+#[test]
+fn the_user_owns_what_the_token_creates_and_cannot_give_it_away() {
+    run_cluster(3, async |cluster, admin| {
+        create_shared_directory(admin, 0o775).await;
+        let alice = connect_restricted(cluster, admin, &[], ALICE).await;
+        assert_denied(alice.create("/file", false).await);
+        create_file(&alice, "/shared/run/file", "data").await;
+        assert_eq!(get_attributes(&alice, "/shared/run").await, (0o755, 1001, 100));
+        assert_eq!(get_attributes(&alice, "/shared/run/file").await, (0o644, 1001, 100));
+
+        let location = Location::parse("/shared/forged").unwrap();
+        let creation_owner = Some(Owner { user_id: 0, group_id: 0 });
+        let options = ChangeOptions { creation_owner, ..Default::default() };
+        let change = NamespaceChange::CreateFile { location, exist_ok: false };
+        alice.change_namespace_if(change, options).await.unwrap();
+        assert_eq!(get_attributes(&alice, "/shared/forged").await, (0o644, 1001, 100));
+        assert_denied(set_attributes(&alice, "/shared/forged", None, Some((1002, 100))).await);
+        assert_denied(set_attributes(&alice, "/shared/forged", None, Some((1001, 300))).await);
+        set_attributes(&alice, "/shared/forged", None, Some((1001, 200))).await.unwrap();
+
+        set_attributes(admin, "/shared", Some(0o2775), None).await.unwrap();
+        create_file(&alice, "/shared/team/file", "data").await;
+        assert_eq!(get_attributes(&alice, "/shared/team").await, (0o2755, 1001, 200));
+        assert_eq!(get_attributes(&alice, "/shared/team/file").await, (0o644, 1001, 200));
+    });
+}
+
+#[test]
+fn modes_protect_the_content_and_the_entries_of_other_users() {
+    run_cluster(3, async |cluster, admin| {
+        create_shared_directory(admin, 0o1777).await;
+        let alice = connect_restricted(cluster, admin, &[], ALICE).await;
+        let bob = connect_restricted(cluster, admin, &[], BOB).await;
+        let public = create_file(&alice, "/shared/public", "public").await;
+        let tag = NewTag { name: "final".into(), ..Default::default() };
+        alice.add_tag("/shared/public", tag.clone()).await.unwrap();
+        create_file(&alice, "/shared/private", "private").await;
+        set_attributes(&alice, "/shared/private", Some(0o600), None).await.unwrap();
+        set_extended_attribute(&alice, "/shared/private", "user.note", vec![1]).await.unwrap();
+        let inner = create_file(&alice, "/shared/closed/inner", "inner").await;
+        set_attributes(&alice, "/shared/closed", Some(0o700), None).await.unwrap();
+        create_file(&bob, "/shared/own", "own").await;
+
+        let file = bob.attach_file(public.key(), 0);
+        assert_eq!(read_text(&file).await.unwrap(), "public");
+        assert_denied(file.write(0, "x".into()).await);
+        assert_denied(file.truncate(0).await);
+        assert_denied(file.restore(VersionSelector::Latest, true).await);
+        assert_denied(file.remove_tag("final").await);
+        assert_denied(bob.add_tag("/shared/public", NewTag { replace: true, ..tag }).await);
+        assert_denied(bob.remove("/shared/public").await);
+        assert_denied(bob.rename("/shared/public", "/shared/taken", false).await);
+        assert_denied(bob.rename("/shared/own", "/shared/public", true).await);
+        assert_denied(bob.create_hard_link("/shared/public", "/shared/kept").await);
+        assert_denied(set_attributes(&bob, "/shared/public", Some(0o666), None).await);
+        assert_denied(set_extended_attribute(&bob, "/shared/public", "user.a", vec![1]).await);
+        assert_denied(set_extended_attribute(&bob, "/shared/own", "trusted.a", vec![1]).await);
+
+        let file = bob.open("/shared/private").await.unwrap();
+        assert_eq!(file.stat().await.unwrap().size, 7);
+        assert_denied(read_text(&file).await);
+        assert_denied(file.pin(VersionSelector::Latest).await);
+        assert_denied(file.list_versions(None, 10).await);
+        let location = Location::parse("/shared/private").unwrap();
+        assert!(bob.fetch_details(location).await.unwrap().1.extended_attributes.is_empty());
+
+        assert_denied(bob.list("/shared/closed").await);
+        assert_denied(bob.lookup("/shared/closed/inner").await);
+        assert_denied(bob.attach_file(inner.key(), 0).read(0, 5).await);
+
+        // A directory that can only be searched reveals no name that the request lacks.
+        set_attributes(&alice, "/shared/closed", Some(0o711), None).await.unwrap();
+        assert_eq!(read_text(&bob.attach_file(inner.key(), 0)).await.unwrap(), "inner");
+        assert_denied(bob.list("/shared/closed").await);
+        let inode = bob.lookup_entry("/shared/closed", false).await.unwrap().id;
+        for (name, expected_count) in [("inner", 1), ("other", 0)] {
+            let request =
+                FillCache { cache: None, inode, entries: EntrySelection::Name(name.into()) };
+            let fill = call_root(&bob, request).await.unwrap();
+            assert_eq!((fill.entries.len(), fill.is_complete), (expected_count, false));
+        }
+    });
+}
+
+#[test]
+fn an_access_acl_applies_with_its_mask() {
+    run_cluster(3, async |cluster, admin| {
+        let key = create_file(admin, "/file", "data").await.key();
+        // The permissions of the named user, the owning group, the named group, the mask and others.
+        let cases = [
+            ([Some(6), Some(0), None, Some(6), Some(0)], (true, true)),
+            ([Some(6), Some(0), None, Some(4), Some(6)], (true, false)),
+            ([Some(0), Some(6), Some(6), Some(6), Some(6)], (false, false)),
+            ([None, Some(0), Some(4), Some(6), Some(6)], (true, false)),
+            ([None, Some(6), Some(0), Some(6), Some(6)], (false, false)),
+            ([None, Some(0), None, Some(0), Some(4)], (true, false)),
+        ];
+        for (permissions, expected) in cases {
+            let tags =
+                [(0x02, 1002), (0x04, u32::MAX), (0x08, 200), (0x10, u32::MAX), (0x20, u32::MAX)];
+            let mut acl = vec![2, 0, 0, 0, 1, 0, 6, 0, 255, 255, 255, 255];
+            for ((tag, id), bits) in tags.into_iter().zip(permissions) {
+                acl.extend(
+                    bits.iter()
+                        .flat_map(|&bits| [[tag, 0, bits, 0], u32::to_le_bytes(id)].concat()),
+                );
+            }
+            set_extended_attribute(admin, "/file", ACCESS_ACL_NAME, acl).await.unwrap();
+            let file = connect_restricted(cluster, admin, &[], BOB).await.attach_file(key, 0);
+            let actual = (file.read(0, 4).await.is_ok(), file.write(0, "x".into()).await.is_ok());
+            assert_eq!(actual, expected, "the permissions are {permissions:?}");
+        }
+    });
+}
+
+#[test]
+fn a_new_mode_binds_new_clients_at_once_and_running_ones_within_5_seconds() {
+    run_cluster(3, async |cluster, admin| {
+        create_shared_directory(admin, 0o777).await;
+        let access = create_restricted_access(cluster, admin, &[], ALICE).await;
+        let running = cluster.connect_with(access.clone()).await.unwrap();
+        let [first, second] = [
+            create_file(&running, "/shared/first", "data").await,
+            create_file(&running, "/shared/second", "data").await,
+        ];
+        for path in ["/shared/first", "/shared/second"] {
+            set_attributes(&running, path, Some(0o444), None).await.unwrap();
+        }
+        let new = cluster.connect_with(access.clone()).await.unwrap();
+        assert_denied(new.attach_file(first.key(), 0).write(0, "x".into()).await);
+        sleep(Duration::from_secs(5)).await;
+        assert_denied(second.write(0, "x".into()).await);
+
+        // A mount has checked the mode when its program opened the file.
+        let options = ClientOptions { checks_modes: true, ..Default::default() };
+        let mount = Client::connect(cluster.environment.clone(), access, options).await.unwrap();
+        mount.attach_file(first.key(), 0).write(0, "x".into()).await.unwrap();
+        assert_denied(mount.open("/sentinel").await.unwrap().write(0, "x".into()).await);
+    });
+}
