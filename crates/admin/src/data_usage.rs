@@ -61,7 +61,9 @@ impl From<HeldVersion> for VersionHolders {
             "" => format!("pin of lease {lease}"),
             client => format!("pin of {client}"),
         });
-        let mut holders: Vec<_> = tags.chain(pins).collect();
+        let trees =
+            held.trees.iter().map(|version| format!("directory tag with version {version}"));
+        let mut holders: Vec<_> = tags.chain(trees).chain(pins).collect();
         if holders.is_empty() {
             holders.push("a gateway URL, or a pending clone or restore".to_owned());
         }

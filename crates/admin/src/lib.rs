@@ -28,10 +28,10 @@ pub use operations::{
     find_node, find_node_with_name, list_tokens, revoke_token, update_settings,
 };
 pub use path_status::{
-    FileSummary, PathKind, PathStatus, describe_path, get_path_status, list_directory,
-    summarize_version,
+    FileSummary, PathKind, PathStatus, describe_path, describe_tagged_entry, get_path_status,
+    list_directory, summarize_version,
 };
 pub use pins::{PinStatus, list_pins, release_holds, release_pins};
 pub use raft_files::{RaftFileReport, verify_raft_files};
 pub use recovery::{Recovery, rebuild_groups, recover_groups};
-pub use versions::{TagSummary, VersionEvent, list_tag_summaries};
+pub use versions::{TagSummary, VersionEvent, list_directory_tag_summaries, list_tag_summaries};

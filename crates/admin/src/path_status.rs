@@ -5,8 +5,8 @@ use std::fmt;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use piecelog_client::{
-    Client, EntryKind, ErrorKind, FileKey, FileStatus, Inode, InodeId, Location, Result, Version,
-    VersionSelector,
+    Client, EntryKind, ErrorKind, FileKey, FileStatus, Inode, InodeId, Location, Result,
+    TaggedEntry, Version, VersionSelector,
 };
 use piecelog_proto::{FileId, GroupId};
 use serde::Serialize;
@@ -92,8 +92,19 @@ impl FileSummary {
     }
 }
 
-/// Describes a directory, a file or `PATH@SELECTOR`.
+/// Describes an entry of a directory tag, as if the tagged version of a file were its only one.
+pub fn describe_tagged_entry(path: &str, entry: &TaggedEntry) -> PathStatus {
+    let file = entry.inode.get_file().zip(entry.content);
+    let summary = file.map(|(key, content)| FileSummary::new(key, content.into()));
+    let link_target = entry.details.link_target.clone();
+    PathStatus { link_target, ..PathStatus::new(path, entry.inode.kind.into(), summary) }
+}
+
+/// Describes a directory, a file, `PATH@SELECTOR` or `DIRECTORY@SELECTOR/PATH`.
 pub async fn get_path_status(client: &Client, path: &str) -> Result<PathStatus> {
+    if let Some(tree) = client.find_tagged_path(path).await? {
+        return Ok(describe_tagged_entry(path, tree.top()));
+    }
     let summarize = |key, selector| summarize_version(client, key, selector);
     describe_path(path, client.run_on_confirmed_version(path, summarize).await)
 }
@@ -132,14 +143,23 @@ pub async fn list_directory(
     include_summaries: bool,
 ) -> Result<Vec<PathStatus>> {
     let location = Location::parse(path)?;
+    let build_path =
+        |name: &str| format!("{}/{name}", location.path.as_str().trim_end_matches('/'));
+    if let Some(tree) = client.find_tagged_path(path).await? {
+        if !tree.top().inode.is_directory() {
+            return Ok(vec![describe_tagged_entry(path, tree.top())]);
+        }
+        let entries = tree.list("").await?.into_iter();
+        return Ok(entries
+            .map(|(name, entry)| describe_tagged_entry(&build_path(&name), &entry))
+            .collect());
+    }
     let listing = match client.list_inodes(&location).await {
         Err(error) if error.kind == ErrorKind::NotADirectory => {
             return Ok(vec![get_path_status(client, path).await?]);
         }
         result => result?,
     };
-    let build_path =
-        |name: &str| format!("{}/{name}", location.path.as_str().trim_end_matches('/'));
     if !include_summaries {
         let describe_entry = |(name, inode): (String, Inode)| {
             PathStatus::new(&build_path(&name), inode.kind.into(), None)

@@ -1,6 +1,6 @@
 //! Reports about the tags and new versions of a file.
 
-use piecelog_client::{File, ReachedVersion, Result, Tag, Version};
+use piecelog_client::{Client, File, ReachedVersion, Result, Tag, Version};
 use serde::Serialize;
 
 #[derive(Clone, Debug, Serialize)]
@@ -21,6 +21,16 @@ pub async fn list_tag_summaries(file: &File) -> Result<Vec<TagSummary>> {
         ttl_seconds: ttl.map(|ttl| ttl.as_secs_f64()),
     };
     Ok(tags.into_iter().map(summarize).collect())
+}
+
+/// Returns the tags of the directory `path`, ordered by version.
+pub async fn list_directory_tag_summaries(client: &Client, path: &str) -> Result<Vec<TagSummary>> {
+    let summaries = client.list_directory_tags(path).await?.into_iter().map(|tag| TagSummary {
+        name: tag.name,
+        version: tag.key.version,
+        ttl_seconds: tag.ttl.map(|ttl| ttl.as_secs_f64()),
+    });
+    Ok(summaries.collect())
 }
 
 /// One item of a watch.

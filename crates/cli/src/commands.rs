@@ -16,6 +16,7 @@ mod settings;
 mod status;
 mod tag;
 mod token;
+mod trees;
 mod upload;
 mod verification;
 mod wait;

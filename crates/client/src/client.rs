@@ -146,8 +146,17 @@ impl Client {
         path: &str,
         allow_stale: bool,
     ) -> Result<(File, VersionSelector)> {
-        let open =
-            |key, selector| async move { Ok((self.open_file(key, allow_stale).await?, selector)) };
+        let open = |key, selector: VersionSelector| async move {
+            let file = match self.open_file(key, allow_stale).await {
+                // A directory tag keeps the version of a removed file.
+                Err(error) if error.kind == ErrorKind::NotFound => {
+                    let file = self.attach_file(key, 0);
+                    Box::pin(file.open_unpinned(selector.clone(), allow_stale)).await.map(|_| file)
+                }
+                result => result,
+            };
+            Ok((file?, selector))
+        };
         self.run_on_version(path, allow_stale, open).await
     }
 
@@ -156,8 +165,14 @@ impl Client {
         Ok(self.pin_with_selector(path).await?.0)
     }
 
+    /// Describes the latest version of `PATH`, or a file of a directory tag.
     pub async fn stat(&self, path: &str) -> Result<FileStatus> {
-        self.run_on_confirmed_path(path, false, |key| self.stat_key(key)).await
+        match self.run_on_confirmed_path(path, false, |key| self.stat_key(key)).await {
+            Err(error) => {
+                self.fall_back_to_tag(&self.parse_location(path)?, error).await?.get_file_status()
+            }
+            status => status,
+        }
     }
 
     pub async fn stat_key(&self, key: FileKey) -> Result<FileStatus> {

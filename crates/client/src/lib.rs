@@ -26,8 +26,8 @@ mod peers;
 mod placement;
 mod publication;
 mod read;
-mod selector;
 mod session;
+mod trees;
 mod upload_window;
 mod write;
 mod write_back;
@@ -45,12 +45,14 @@ pub use namespace_cache::NamespaceCache;
 pub use observations::Observations;
 pub use options::{ClientOptions, MAX_TIMEOUT, describe_current_process, get_host_name};
 pub use piecelog_proto::cluster::RetentionPolicy;
+pub use piecelog_proto::directory_tags::{DirectoryTag, TaggedContent, TaggedEntry, TreeKey};
 pub use piecelog_proto::log::locks::{Lock, LockKind, LockMode};
 pub use piecelog_proto::log::{CommitResult, FileStatus, VersionSelector};
 pub use piecelog_proto::namespace::{
     EntryKey, EntryKind, Inode, InodeChange, Location, NamespaceEvent, WatchResult,
 };
 pub use piecelog_proto::publication::{ChangeKind, NewTag, ReachedVersion, Tag, VersionSummary};
+pub use piecelog_proto::selector::parse_selector;
 pub use piecelog_proto::{
     ByteRange, Error, ErrorKind, FileId, FileKey, GroupId, InodeId, Result, StridedRange, Version,
 };
@@ -58,7 +60,7 @@ pub use piecelog_rpc::ClusterAccess;
 pub use piecelog_runtime::Environment;
 pub use publication::Watch;
 pub use read::{ReadResult, Scan, Snapshot};
-pub use selector::parse_selector;
+pub use trees::{DifferenceKind, TaggedTree, TreeDifference};
 pub use write::{
     AppendResult, StagedData, Transaction, TransactionMode, WriteData, WriteRange, count_rows,
 };

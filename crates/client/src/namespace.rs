@@ -35,7 +35,7 @@ pub type NamespaceWatch = BoxStream<'static, Result<WatchResult>>;
 impl Client {
     /// Returns the kind of the entry `path` itself, also if it is a symbolic link.
     pub async fn get_entry_kind(&self, path: &str) -> Result<EntryKind> {
-        Ok(self.send_lookup(&self.parse_location(path)?.to_last_entry(), None).await?.inode.kind)
+        Ok(self.look_up_inode(&self.parse_location(path)?.to_last_entry(), false).await?.kind)
     }
 
     /// Like every operation on a file, this follows a symbolic link at `path`.
@@ -45,11 +45,19 @@ impl Client {
 
     /// Like [`Self::lookup`], but returns all attributes.
     pub async fn lookup_entry(&self, path: &str, allow_stale: bool) -> Result<Inode> {
-        let inode = self.resolve_location(&self.parse_location(path)?, allow_stale).await?.inode;
+        let inode = self.look_up_inode(&self.parse_location(path)?, allow_stale).await?;
         if path.ends_with('/') && !inode.is_directory() {
             return Err(format_error!(NotADirectory, "{path:?} is not a directory"));
         }
         Ok(inode)
+    }
+
+    /// Also finds the entries of directory tags.
+    async fn look_up_inode(&self, location: &Location, allow_stale: bool) -> Result<Inode> {
+        match self.resolve_location(location, allow_stale).await {
+            Ok(resolved) => Ok(resolved.inode),
+            Err(error) => Ok(self.fall_back_to_tag(location, error).await?.top().inode),
+        }
     }
 
     /// Looks up a path, an inode ID or a name in a directory. After a lookup with `allow_stale`, no
@@ -68,8 +76,18 @@ impl Client {
     /// Returns the entries of a directory, ordered by name. An entry that is added or removed
     /// during the call may be missing.
     pub async fn list(&self, path: &str) -> Result<Vec<DirectoryEntry>> {
-        let entries = self.list_inodes(&self.parse_location(path)?).await?.entries.into_iter();
-        Ok(entries.map(|(name, inode)| DirectoryEntry { name, kind: inode.kind }).collect())
+        let location = self.parse_location(path)?;
+        let entries = match self.list_inodes(&location).await {
+            Ok(listing) => listing.entries,
+            Err(error) => {
+                let entries = self.fall_back_to_tag(&location, error).await?.list("").await?;
+                entries.into_iter().map(|(name, entry)| (name, entry.inode)).collect()
+            }
+        };
+        Ok(entries
+            .into_iter()
+            .map(|(name, inode)| DirectoryEntry { name, kind: inode.kind })
+            .collect())
     }
 
     /// Like [`Self::list`], with the attributes of each entry. The result has all pages, and the
@@ -130,7 +148,11 @@ impl Client {
 
     /// Returns the target of the symbolic link `path`.
     pub async fn read_link(&self, path: &str) -> Result<String> {
-        let (_, details) = self.fetch_details(self.parse_location(path)?.to_last_entry()).await?;
+        let location = self.parse_location(path)?.to_last_entry();
+        let details = match self.fetch_details(location.clone()).await {
+            Ok((_, details)) => details,
+            Err(error) => self.fall_back_to_tag(&location, error).await?.top().details.clone(),
+        };
         details
             .link_target
             .ok_or_else(|| format_error!(InvalidArgument, "{path:?} is no symbolic link"))
@@ -267,10 +289,8 @@ impl Client {
         locks: &RequiredLocks,
     ) -> Result<Inode> {
         let leases = locks.list_leases().await?;
-        let (router, environment) = (self.router(), &self.session.environment);
-        let deadline = self.session.compute_deadline();
-        let [high, low] = [(); 2].map(|()| u128::from(environment.generate_random()));
-        let request_id = high << 64 | low;
+        let (router, deadline) = (self.router(), self.session.compute_deadline());
+        let request_id = self.generate_request_id();
         let mut request =
             ChangeNamespace { request_id, known_result_count: 0, change, options, leases };
         let mut recent_count =
@@ -303,7 +323,12 @@ impl Client {
         }
     }
 
-    async fn fetch_result_count(&self, deadline: Instant) -> Result<u64> {
+    pub(crate) fn generate_request_id(&self) -> u128 {
+        let [high, low] = [(); 2].map(|()| u128::from(self.session.environment.generate_random()));
+        high << 64 | low
+    }
+
+    pub(crate) async fn fetch_result_count(&self, deadline: Instant) -> Result<u64> {
         let send_time = Instant::now();
         let count = self.router().call_group(GroupId::ROOT, &GetResultCount {}, deadline).await?;
         *self.session.result_count.lock() = Some((count, send_time));

@@ -30,8 +30,8 @@ impl Client {
         self.retry_while_replaced(&location, get_file_key(&location, inode)?, operation).await
     }
 
-    /// Like [`Self::run_on_path`], for `PATH` or `PATH@SELECTOR`. A file whose own name matches
-    /// takes precedence.
+    /// Like [`Self::run_on_path`], for `PATH`, `PATH@SELECTOR` or `DIRECTORY@SELECTOR/PATH`. An entry
+    /// whose own name matches takes precedence.
     pub async fn run_on_version<T, F: Future<Output = Result<T>>>(
         &self,
         path: &str,
@@ -39,10 +39,10 @@ impl Client {
         operation: impl Fn(FileKey, VersionSelector) -> F,
     ) -> Result<T> {
         let operation = &operation;
-        self.run_with_selector(path, allow_stale, |path, selector| {
+        let result = self.run_with_selector(path, allow_stale, |path, selector| {
             self.run_on_path(path, allow_stale, move |key| operation(key, selector.clone()))
-        })
-        .await
+        });
+        self.retry_in_tag(result.await, path, operation).await
     }
 
     /// Like [`Self::run_on_version`], but repeats `operation` if it may have seen a version from
@@ -53,18 +53,18 @@ impl Client {
         operation: impl Fn(FileKey, VersionSelector) -> F,
     ) -> Result<T> {
         let operation = &operation;
-        self.run_with_selector(path, false, |path, selector| async move {
+        let result = self.run_with_selector(path, false, |path, selector| async move {
             let reads_tags = matches!(selector, VersionSelector::Tag(_));
             self.run_on_confirmed_path(path, reads_tags, |key| operation(key, selector.clone()))
                 .await
-        })
-        .await
+        });
+        self.retry_in_tag(result.await, path, operation).await
     }
 
     /// Like [`crate::File::pin_if_possible`] with `allow_stale`, for `PATH` or `PATH@SELECTOR`. It
     /// confirms the path afterwards, with a majority if one answers.
     pub async fn open_stale_snapshot(&self, path: &str) -> Result<Snapshot> {
-        self.run_with_selector(path, true, |path, selector| async move {
+        let result = self.run_with_selector(path, true, |path, selector| async move {
             let reads_tags = matches!(selector, VersionSelector::Tag(_));
             let selector = &selector;
             let open = |key| async move {
@@ -72,8 +72,11 @@ impl Client {
             };
             let location = self.locate_file(path).await?;
             self.run_until_confirmed(&location, reads_tags, true, open).await
-        })
-        .await
+        });
+        let open = |key, selector| async move {
+            self.attach_file(key, 0).pin_if_possible(selector, true).await
+        };
+        self.retry_in_tag(result.await, path, open).await
     }
 
     /// Like [`Self::run_on_confirmed_version`], for a `path` without a selector.
@@ -116,6 +119,27 @@ impl Client {
             }
             check_deadline(location, deadline)?;
         }
+    }
+
+    /// Returns `result`, unless it is the error of a `path` that is `DIRECTORY@SELECTOR/PATH`. It then
+    /// runs `operation` on that file and the number of its tagged version.
+    async fn retry_in_tag<T, F: Future<Output = Result<T>>>(
+        &self,
+        result: Result<T>,
+        path: &str,
+        operation: impl Fn(FileKey, VersionSelector) -> F,
+    ) -> Result<T> {
+        let error = match result {
+            Err(error)
+                if matches!(error.kind, ErrorKind::NotFound | ErrorKind::InvalidArgument) =>
+            {
+                error
+            }
+            result => return result,
+        };
+        let (key, version) =
+            Box::pin(self.find_tagged_path(path)).await?.ok_or(error)?.get_file_version()?;
+        Box::pin(operation(key, VersionSelector::Number(version))).await
     }
 
     /// Parses `path`. One with a final slash names no file, so it gives the error of its lookup.
@@ -245,7 +269,7 @@ impl Client {
                 let selector = parse_selector(selector)
                     .map_err(|error| format_error!(InvalidArgument, "{path:?}: {error}"))?;
                 match operation(file_path, selector).await {
-                    // A directory has no versions, so the `@` is part of a missing name.
+                    // The `@` is part of a missing name, or selects a directory tag.
                     Err(failure) if failure.kind == ErrorKind::IsADirectory => Err(error),
                     result => result,
                 }

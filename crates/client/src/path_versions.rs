@@ -5,7 +5,7 @@ use piecelog_proto::path::StorePath;
 use piecelog_proto::publication::{
     ChangeAtPath, NewTag, VersionAction, VersionChange, validate_tag_name,
 };
-use piecelog_proto::{Result, Version};
+use piecelog_proto::{ErrorKind, Result, Version};
 
 use crate::path_resolution::{check_deadline, split_selector};
 use crate::{Client, File, Snapshot};
@@ -36,8 +36,16 @@ impl Client {
         let open = |key, selector: VersionSelector| {
             let snapshot = open_snapshot(self.attach_file(key, 0), selector.clone());
             async move {
-                let (snapshot, status) = tokio::try_join!(biased; snapshot, self.stat_key(key))?;
-                snapshot.file().raise_fence_count(status.fence_count);
+                // A directory tag keeps the version of a removed file, which has no status.
+                let fetch_fence_count = async {
+                    match self.stat_key(key).await {
+                        Err(error) if error.kind == ErrorKind::NotFound => Ok(0),
+                        status => status.map(|status| status.fence_count),
+                    }
+                };
+                let (snapshot, fence_count) =
+                    tokio::try_join!(biased; snapshot, fetch_fence_count)?;
+                snapshot.file().raise_fence_count(fence_count);
                 Ok((snapshot, selector))
             }
         };
@@ -59,6 +67,14 @@ impl Client {
         let deadline = self.session.compute_deadline();
         loop {
             let (file, selector) = self.open_versioned(path, false).await?;
+            if matches!(selector, VersionSelector::Number(_))
+                && self.find_tagged_path(path).await?.is_some()
+            {
+                return match action {
+                    VersionAction::AddTag(tag) => file.add_tag(tag, selector).await,
+                    VersionAction::Restore { fence } => file.restore(selector, fence).await,
+                };
+            }
             let parts = split_selector(path).filter(|_| selector != VersionSelector::Latest);
             let file_path = StorePath::parse(parts.map_or(path, |(file_path, _)| file_path))?;
             if let Some(version) = file.change_at_path(file_path, selector, &action).await? {

@@ -6,4 +6,4 @@ mod tags;
 mod wait;
 
 pub use wait::Watch;
-pub(crate) use wait::should_repeat_poll;
+pub(crate) use wait::{RESPONSE_ALLOWANCE, should_repeat_poll};

@@ -147,6 +147,16 @@ pub enum Command {
     ReleaseDelegation(ReleaseDelegation),
     /// Moves the blocks into their extents, except those that have changed or have work left.
     SealBlocks(Vec<ColdBlocks>),
+    /// Makes `tree` hold the latest version of each file that it does not hold, unless the file is
+    /// deleted or delegated.
+    HoldVersions {
+        tree: Version,
+        files: Vec<FileId>,
+    },
+    /// Forbids further holds of `trees`, and releases a bounded number of those that they have.
+    EndTrees {
+        trees: RangeInclusive<u64>,
+    },
 }
 
 /// A commit whose record has no pieces, and whose runs refer to `data` as piece 0.
@@ -169,6 +179,7 @@ impl Command {
                 | Self::SetIndexLimit { .. }
                 | Self::SetLeaseTimeout(_)
                 | Self::DeleteFiles { .. }
+                | Self::EndTrees { .. }
                 | Self::RecordRename { .. }
                 | Self::OpenLease { .. }
                 | Self::SettleLease { .. }

@@ -37,5 +37,5 @@ pub use options::HistoryOptions;
 pub use seal_planner::{Rewrite, SealPlan, SealPlanner, SealRound};
 pub use state::{
     ColdBlocks, DIGEST_VERSION, FileStatistics, ImageInputs, ImageKey, ImageVersion, LogState,
-    PinScanner, Revisions,
+    PinScanner, Revisions, TreeHolds,
 };

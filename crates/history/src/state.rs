@@ -21,6 +21,7 @@ mod snapshot;
 mod space;
 mod statistics;
 mod stored_files;
+mod tree_holds;
 mod untagged_files;
 mod validation;
 
@@ -44,6 +45,7 @@ use self::revisions::track_tag_changes;
 pub use self::sealing::ColdBlocks;
 use self::statistics::BusyFiles;
 pub use self::statistics::FileStatistics;
+pub use self::tree_holds::TreeHolds;
 use crate::context::{Budget, Clock, Context};
 use crate::file::File;
 use crate::file_table::FileTable;
@@ -55,6 +57,7 @@ pub struct LogState {
     /// The IDs of deleted files, which a delayed command must not create again.
     tombstones: Arc<RangeInclusiveSet<u64>>,
     delegations: OrdMap<FileId, DelegationToken>,
+    tree_holds: TreeHolds,
     /// By deadline.
     timers: OrdSet<(u64, Timer)>,
     has_maintenance_backlog: bool,
@@ -69,6 +72,7 @@ impl LogState {
             files: FileTable::default(),
             tombstones: Arc::default(),
             delegations: OrdMap::new(),
+            tree_holds: TreeHolds::default(),
             timers: OrdSet::new(),
             has_maintenance_backlog: false,
             busy_files: BusyFiles::default(),
@@ -138,6 +142,8 @@ impl LogState {
             Command::CommitStep(step) => return self.apply_commit_step(step),
             Command::AdvanceCopies { file } => self.advance_copies(file),
             Command::SealBlocks(selections) => self.seal_blocks(selections),
+            Command::HoldVersions { tree, files } => self.hold_versions(tree, files)?,
+            Command::EndTrees { trees } => self.end_trees(trees),
             Command::AcquirePin(request) => return self.acquire_pin(&request),
             Command::CommitImage(request) => return self.apply_image(request),
             Command::AddTag(request) => return self.add_tag(&request),

@@ -171,7 +171,7 @@ async fn renew_delegations(
     }
 }
 
-async fn recall_delegation(
+pub(super) async fn recall_delegation(
     group: Arc<LogGroup>,
     RecallDelegation { file }: RecallDelegation,
 ) -> Result<(), RpcError> {

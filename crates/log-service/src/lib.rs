@@ -27,6 +27,7 @@ mod query_threads;
 mod sealing;
 mod service_clock;
 mod stale_reads;
+mod tree_holds;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -83,6 +84,7 @@ impl LogService {
         routes.add_long_polls();
         routes.add_pin_requests();
         routes.add_delegation_requests();
+        routes.add_tree_requests();
     }
 
     /// Starts to serve `group`.

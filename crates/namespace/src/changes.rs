@@ -50,6 +50,7 @@ impl Namespace {
         check_permission(&self.tree, &change, &options)?;
         validate_mode(options.creation_mode)?;
         self.check_preconditions(&options.preconditions)?;
+        self.protect_tagged_trees(&change)?;
         if let Some(file) = self.find_blocking_file(&change) {
             return Ok(ChangeProgress::Pending { file });
         }
@@ -125,7 +126,7 @@ impl Namespace {
             }
             NamespaceChange::LinkBackup { location, inode } => {
                 let file = self.replace_unlinked_file(&location, inode, context)?;
-                AppliedChange { inode, unlinked_file: Some(file) }
+                AppliedChange { unlinked_file: Some(file), ..inode.into() }
             }
         };
         Ok(ChangeProgress::Applied(applied))
@@ -162,7 +163,7 @@ impl Namespace {
             }
             None => {}
         }
-        AppliedChange { inode, unlinked_file }
+        AppliedChange { unlinked_file, ..inode.into() }
     }
 
     fn remove_entry(&mut self, location: &Location, context: ChangeContext) -> AppliedChange {
@@ -170,7 +171,7 @@ impl Namespace {
         self.forget_backup(&inode);
         let unlinked_file = self.record_lost_entry(inode, context);
         unlinked_file.inspect(|&file| self.release_file(file, context));
-        AppliedChange { inode, unlinked_file }
+        AppliedChange { unlinked_file, ..inode.into() }
     }
 
     fn record_new_path(&mut self, inode: Inode, context: ChangeContext) {

@@ -8,6 +8,7 @@
 mod changes;
 mod creations;
 mod deleted_files;
+mod directory_tags;
 mod feed;
 mod holds;
 mod legacy;
@@ -33,6 +34,9 @@ use piecelog_proto::{FileId, FileKey, GroupId, InodeId, Result, RpcError};
 use serde::{Deserialize, Serialize};
 
 pub use self::creations::Creation;
+pub use self::directory_tags::{
+    Attempt, AttemptId, Chunk, DirectoryTags, StoredTree, TagCommand, TreeCapture,
+};
 pub use self::feed::MAX_EVENT_COUNT;
 use self::holds::Holds;
 use self::legacy::{LegacyCommand, SnapshotConversion};
@@ -98,6 +102,12 @@ pub enum NamespaceCommand {
         unix_ms: u64,
     },
     Legacy(LegacyCommand),
+    /// `clock_ms` is the clock of the tags at the start of the leader's term, plus the time since then.
+    DirectoryTag {
+        command: TagCommand,
+        clock_ms: u64,
+        unix_ms: u64,
+    },
 }
 
 /// How far a [`ChangeNamespace`] request has got.
@@ -149,6 +159,8 @@ pub struct Namespace {
     /// A snapshot stores these separately, in chunks.
     #[serde(skip)]
     pub replaced_files: ReplacedFiles,
+    #[serde(default)]
+    pub directory_tags: DirectoryTags,
     intents: OrdMap<FileKey, Intent>,
     /// The locations of the creations in `intents`.
     pending_locations: OrdMap<Location, FileKey>,
@@ -169,6 +181,7 @@ impl Namespace {
             renames: RenameRevisions::default(),
             caches: OrdSet::new(),
             replaced_files: ReplacedFiles::default(),
+            directory_tags: DirectoryTags::default(),
             intents: OrdMap::new(),
             pending_locations: OrdMap::new(),
             spare_files: SpareFiles::default(),
@@ -203,6 +216,7 @@ impl Namespace {
         self.discard_spare_files();
         if !self.tree.begin_command(0, feature_level).is_legacy() {
             self.tree.skip_changes(count);
+            self.directory_tags.skip_versions(count);
         }
         for group in map.list_log_groups() {
             let first_file = self.allocate_files(group, 1);
@@ -261,6 +275,10 @@ impl Namespace {
             NamespaceCommand::ExpireHolder { holder } => {
                 let released_files = self.holds.remove_holder(holder);
                 self.delete_files(released_files);
+            }
+            NamespaceCommand::DirectoryTag { command, clock_ms, unix_ms } => {
+                let (retention, context) = (map.settings.retention.window, begin_command(unix_ms));
+                self.apply_tag_command(command, clock_ms, retention, context)?;
             }
             NamespaceCommand::Legacy(command) => self.apply_legacy_command(command),
         }

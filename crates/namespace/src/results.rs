@@ -2,7 +2,7 @@
 
 use imbl::{OrdMap, Vector};
 use piecelog_proto::namespace::{ChangeNamespace, Inode};
-use piecelog_proto::{FileKey, Result, RpcError};
+use piecelog_proto::{FileKey, Result, RpcError, Version};
 use serde::{Deserialize, Serialize};
 
 use crate::tree::ChangeContext;
@@ -15,11 +15,14 @@ pub struct AppliedChange {
     pub inode: Inode,
     /// The file that the change has removed or replaced.
     pub unlinked_file: Option<FileKey>,
+    /// The version of the directory tag that the change has added or removed.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub tag_version: Option<Version>,
 }
 
 impl From<Inode> for AppliedChange {
     fn from(inode: Inode) -> Self {
-        Self { inode, unlinked_file: None }
+        Self { inode, unlinked_file: None, tag_version: None }
     }
 }
 
@@ -48,10 +51,18 @@ impl RecentResults {
         &self,
         request: &ChangeNamespace,
     ) -> Result<Option<Result<AppliedChange>>, RpcError> {
+        self.find_result_by_id(request.request_id, request.known_result_count)
+    }
+
+    pub fn find_result_by_id(
+        &self,
+        request_id: u128,
+        known_result_count: u64,
+    ) -> Result<Option<Result<AppliedChange>>, RpcError> {
         let discarded_count = self.total_count.saturating_sub(self.request_ids.len() as u64);
-        match self.by_request_id.get(&request.request_id) {
+        match self.by_request_id.get(&request_id) {
             Some(Some(result)) => Ok(Some(result.clone())),
-            None if request.known_result_count >= discarded_count => Ok(None),
+            None if known_result_count >= discarded_count => Ok(None),
             _ => Err(RpcError::ResultExpired),
         }
     }

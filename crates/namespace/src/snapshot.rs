@@ -2,15 +2,17 @@
 
 use std::sync::Arc;
 
+use piecelog_proto::directory_tags::TreeKey;
 use piecelog_proto::namespace::{EntryKey, InodeDetails, NamespaceEvent};
 use piecelog_proto::{FileKey, InodeId, Result};
 use serde::{Deserialize, Serialize};
 
+use crate::directory_tags::ChunkId;
 use crate::legacy::LegacyChunk;
-use crate::{AppliedChange, InodeRecord, Namespace};
+use crate::{AppliedChange, Chunk, InodeRecord, Namespace, StoredTree};
 
 const ITEMS_PER_CHUNK: usize = 8192;
-/// The details of one inode can have 68 KiB.
+/// The details of one inode can have 68 KiB, and an item of the directory tags about twice that.
 const DETAILS_PER_CHUNK: usize = 128;
 
 #[derive(Serialize, Deserialize)]
@@ -23,6 +25,9 @@ pub enum NamespaceChunk {
     UndecidedFiles(Vec<(FileKey, EntryKey)>),
     Backups(Vec<FileKey>),
     Legacy(LegacyChunk),
+    TaggedTrees(Vec<(TreeKey, StoredTree)>),
+    /// Each with its number of references.
+    TaggedEntries(Vec<(ChunkId, (Chunk, u32))>),
 }
 
 /// Splits the items of a collection into the chunks of a snapshot.
@@ -51,6 +56,8 @@ impl Namespace {
     pub fn take_chunks(&mut self) -> impl Iterator<Item = NamespaceChunk> + use<> {
         use std::mem::take;
         let replaced_files = take(&mut self.replaced_files);
+        let tags = &mut self.directory_tags;
+        let (trees, tagged_entries) = (take(&mut tags.trees), take(&mut tags.chunks).by_id);
         split_into_chunks(take(&mut self.tree.inodes), |inodes| {
             let records = inodes.into_iter().map(|(id, stored)| InodeRecord::new(id, &stored));
             NamespaceChunk::Inodes(records.collect())
@@ -68,6 +75,12 @@ impl Namespace {
         .chain(split_into_chunks(take(&mut self.results.by_request_id), NamespaceChunk::Results))
         .chain(split_into_chunks(replaced_files.undecided, NamespaceChunk::UndecidedFiles))
         .chain(split_into_chunks(replaced_files.backups, NamespaceChunk::Backups))
+        .chain(split_by_count(trees, DETAILS_PER_CHUNK, NamespaceChunk::TaggedTrees))
+        .chain(split_by_count(
+            tagged_entries,
+            DETAILS_PER_CHUNK,
+            NamespaceChunk::TaggedEntries,
+        ))
     }
 
     pub fn restore_chunk(&mut self, chunk: NamespaceChunk) {
@@ -85,6 +98,11 @@ impl Namespace {
             NamespaceChunk::Results(results) => self.results.by_request_id.extend(results),
             NamespaceChunk::UndecidedFiles(files) => self.replaced_files.undecided.extend(files),
             NamespaceChunk::Backups(files) => self.replaced_files.backups.extend(files),
+            NamespaceChunk::TaggedTrees(trees) => self.directory_tags.restore_trees(trees),
+            NamespaceChunk::TaggedEntries(chunks) => {
+                let table = &mut self.directory_tags.chunks;
+                chunks.into_iter().for_each(|(id, chunk)| table.insert_chunk(id, chunk));
+            }
             NamespaceChunk::Legacy(chunk) => self.restore_legacy_chunk(chunk),
         }
     }
@@ -92,6 +110,7 @@ impl Namespace {
     /// Runs after the last chunk has been restored, and describes a contradiction between them.
     pub fn validate_snapshot(&self) -> Result<(), String> {
         self.tree.validate()?;
+        self.directory_tags.validate()?;
         let replaced = &self.replaced_files;
         let states = (replaced.undecided.keys().map(|file| (file, false)))
             .chain(replaced.backups.iter().map(|file| (file, true)));

@@ -1,4 +1,5 @@
 mod attributes;
+mod directory_tags;
 mod extreme_values;
 mod links;
 mod model;

@@ -29,6 +29,7 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use self::attributes::SETGID_BIT;
 pub(crate) use self::changes::ChangeContext;
+pub(crate) use self::resolution::MAX_FOLLOWED_LINK_COUNT;
 use self::resolution::Resolution;
 use self::scoped::FormerEntry;
 pub use self::scoped::ScopedTree;

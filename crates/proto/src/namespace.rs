@@ -206,6 +206,12 @@ pub enum LinkPolicy {
     Never,
 }
 
+impl LinkPolicy {
+    pub fn follows_link(self, is_last_name: bool) -> bool {
+        self == Self::Follow || (self == Self::FollowParents && !is_last_name)
+    }
+}
+
 impl Location {
     /// Parses a path that starts at the root directory.
     pub fn parse(path: &str) -> Result<Self> {

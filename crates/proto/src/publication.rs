@@ -66,6 +66,23 @@ pub fn validate_tag_pattern(pattern: &str) -> Result<()> {
     }
 }
 
+/// Names cannot contain NUL, so `*` is the only wildcard.
+pub type TagPattern = wildmatch::WildMatchPattern<'*', '\0'>;
+
+/// Returns the error of a collective tag to which only the ascending `ranks` have reported.
+pub fn describe_collective_timeout<'a>(
+    name: &str,
+    ranks: impl ExactSizeIterator<Item = &'a u32>,
+    rank_count: u32,
+) -> crate::Error {
+    format_error!(
+        WaitTimeout,
+        "collective tag {name:?} timed out with {} of {rank_count} ranks; the first missing rank is {}",
+        ranks.len(),
+        ranks.zip(0..).take_while(|&(&rank, index)| rank == index).count()
+    )
+}
+
 /// A tag to create. It retains its version until it is removed or `ttl` has elapsed.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NewTag {

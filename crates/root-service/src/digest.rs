@@ -25,6 +25,7 @@ pub(crate) fn compute_digest(state: &RootMachine) -> u64 {
             .add_record("inode", (inode.id, Vec::from_iter(entries), inode.mode, owner, revisions));
         digest.add_record("details", (inode.id, link_target, extended_attributes));
     }
+    state.namespace.directory_tags.add_to_digest(&mut digest);
     add_map(&mut digest, &state.membership.map);
     digest.value()
 }

@@ -75,6 +75,7 @@ async fn execute_intent(
             create_history(context, CreateHistory { file, clone_source: None, retention }).await?
         }
         Intent::Delete { last_id } => {
+            service.hold_captured_file(file).await?;
             let request = DeleteHistories { group: file.group, files: file.id..=last_id };
             context.call_group(file.group, &request).await?;
             NamespaceCommand::FinishDeletion { file }

@@ -22,6 +22,8 @@ mod rename_order;
 mod restricted_queries;
 mod silent_holders;
 mod storage_batches;
+mod tag_leader;
+mod tag_requests;
 mod temporary_files;
 pub mod token;
 mod tokens;
@@ -94,6 +96,7 @@ pub struct RootService {
     recorded_renames: rename_order::RecordedRenames,
     version_hints: version_hints::VersionHints,
     storage_batches: storage_batches::StorageBatches,
+    tag_leader: tag_leader::TagLeader,
     /// With the term to which they belong.
     cache_leases: Mutex<Option<(u64, cache_leases::CacheLeases)>>,
     usage: Mutex<ClusterUsage>,
@@ -125,6 +128,7 @@ impl RootService {
             recorded_renames: Default::default(),
             version_hints: Default::default(),
             storage_batches: Default::default(),
+            tag_leader: Default::default(),
             cache_leases: Mutex::default(),
             usage: Mutex::default(),
             log_loads: Mutex::default(),
@@ -138,6 +142,7 @@ impl RootService {
     pub fn register(self: &Arc<Self>, router: &mut Router) {
         self.register_path_requests(router);
         self.register_cache_requests(router);
+        self.register_tag_requests(router);
         self.register_administration(router);
         router.add_async_handler(self, Self::release_holds);
         router.add_async_handler(self, Self::get_file_permissions);
@@ -176,6 +181,7 @@ impl RootService {
                 intents::expire_spare_files(&service.context, replica),
                 service.record_renames(replica),
                 service.maintain_caches(replica),
+                service.lead_directory_tags(replica, term),
                 service.withdraw_announcements(replica),
                 service.remove_abandoned_files()
             );

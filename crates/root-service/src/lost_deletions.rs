@@ -47,6 +47,7 @@ impl RootService {
         let is_log_group = self.get_applied_map()?.list_log_groups().any(|id| id == group);
         require!(is_log_group, "log group {group} does not exist");
         self.record_last_rename(group).await?;
+        self.end_trees(group).await?;
         let context = &self.context;
         let list_ranges = move || namespace.list_deleted_files(group, start);
         let mut ranges = context.environment.run_blocking(list_ranges).await.into_iter();

@@ -11,7 +11,7 @@ use piecelog_controller::membership::{Membership, MembershipCommand};
 use piecelog_controller::storage_commands::apply_storage_commands;
 use piecelog_legacy::{ValueKind, is_legacy_record};
 use piecelog_namespace::{
-    ChangeProgress, Namespace, NamespaceChunk, NamespaceCommand, split_into_chunks,
+    ChangeProgress, Namespace, NamespaceChunk, NamespaceCommand, TagCommand, split_into_chunks,
 };
 use piecelog_proto::cluster::{ClusterEpoch, ClusterMap, CounterSkip};
 use piecelog_proto::codec::compression::{compress_chunk, decompress_chunk};
@@ -281,7 +281,13 @@ impl StateMachine for RootMachine {
 
     /// The other commands let a recovered group grow, or are repeated after another recovery.
     fn needs_second_voter(command: &RootCommand) -> bool {
-        matches!(command, RootCommand::Namespace(NamespaceCommand::Change { .. }))
+        matches!(
+            command,
+            RootCommand::Namespace(
+                NamespaceCommand::Change { .. }
+                    | NamespaceCommand::DirectoryTag { command: TagCommand::Change(_), .. }
+            )
+        )
     }
 
     fn create_snapshot(&mut self) -> SnapshotChunks {

@@ -327,6 +327,6 @@ fn is_deleting(namespace: &Namespace, file: FileKey) -> bool {
 }
 
 /// Once a request may have been logged, a failure to wait is not a refusal.
-fn describe_interruption(error: RpcError) -> RpcError {
+pub(super) fn describe_interruption(error: RpcError) -> RpcError {
     RpcError::Interrupted(error.to_string())
 }

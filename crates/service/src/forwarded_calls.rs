@@ -10,6 +10,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use piecelog_proto::access::GetFilePermissions;
 use piecelog_proto::control::{FinishVoterChange, GetGroupAssignment};
+use piecelog_proto::directory_tags::{EndTrees, HoldVersions};
 use piecelog_proto::log::locks::FindLockConflict;
 use piecelog_proto::log::{
     CreateHistory, DeleteHistories, GetFileStatus, RecordRename, RenewLease,
@@ -52,12 +53,14 @@ define_forwardable_requests!(
     CloseTags,
     CreateHistory,
     DeleteHistories,
+    EndTrees,
     FindLockConflict,
     FindUntaggedFiles,
     FinishVoterChange,
     GetFilePermissions,
     GetFileStatus,
     GetGroupAssignment,
+    HoldVersions,
     Lookup,
     RecordRename,
     RenewLease

@@ -6,6 +6,7 @@ use piecelog_client::{Client, VersionSelector, VersionSummary};
 use serde_json::json;
 
 use super::settings::RetentionArguments;
+use super::trees::{clone_tree, diff_tree, find_tagged_directory, restore_tree};
 use crate::arguments::{GlobalOptions, resolve_target};
 use crate::exit_code::UsageError;
 use crate::output::{format_size, format_table, format_time, print_message};
@@ -50,10 +51,10 @@ fn format_row(summary: &VersionSummary) -> [String; 6] {
 
 #[derive(Args)]
 pub struct DiffCommand {
-    /// One version
+    /// One version of a file, or a directory tag
     #[arg(value_name = "PATH@A")]
     old: String,
-    /// Another version of the same file [default: the latest]
+    /// Another version of the same file, or another tagged or live directory [default: the latest]
     #[arg(value_name = "PATH@B")]
     new: Option<String>,
 }
@@ -61,6 +62,9 @@ pub struct DiffCommand {
 impl DiffCommand {
     pub async fn run(self, client: &Client, options: &GlobalOptions) -> Result<()> {
         let new_path = self.new.as_deref();
+        if let Some(tree) = find_tagged_directory(client, &self.old).await? {
+            return diff_tree(&tree, new_path, options).await;
+        }
         let pin_versions = |key, selector| async move {
             let file = client.attach_file(key, 0);
             let old = file.pin(selector).await?;
@@ -95,15 +99,18 @@ impl DiffCommand {
 
 #[derive(Args)]
 pub struct CloneCommand {
-    /// Version to copy [default: the latest]
+    /// Version or directory tag to copy [default: the latest]
     #[arg(value_name = "PATH[@SELECTOR]")]
     source: String,
-    /// Path of the new file or, with a final slash, its directory
+    /// Path of the copy or, with a final slash, its parent directory
     target: String,
 }
 
 impl CloneCommand {
     pub async fn run(self, client: &Client, options: &GlobalOptions) -> Result<()> {
+        if let Some(tree) = client.find_tagged_path(&self.source).await? {
+            return clone_tree(&tree, &self.source, &self.target, options).await;
+        }
         let source = client.pin(&self.source).await?;
         // A selector is not part of the source's name.
         let path = match self.source.rsplit_once('@') {
@@ -123,7 +130,7 @@ impl CloneCommand {
 
 #[derive(Args)]
 pub struct RestoreCommand {
-    /// Version whose content the new version gets
+    /// Version whose content the new version gets, or a directory tag; entries that it lacks are removed
     #[arg(value_name = "PATH@SELECTOR")]
     path: String,
     /// Make writes fail through every handle that was opened before the restore
@@ -134,6 +141,9 @@ pub struct RestoreCommand {
 impl RestoreCommand {
     pub async fn run(self, client: &Client, options: &GlobalOptions) -> Result<()> {
         let Self { path, fence } = self;
+        if let Some(tree) = client.find_tagged_path(&path).await? {
+            return restore_tree(&tree, &path, fence, options).await;
+        }
         ensure!(
             fence || client.open_versioned(&path, false).await?.1 != VersionSelector::Latest,
             UsageError(format!("{path:?} names no version; expected PATH@SELECTOR"))

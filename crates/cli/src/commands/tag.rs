@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use clap::{Args, Subcommand};
-use piecelog_admin::{TagSummary, list_tag_summaries};
-use piecelog_client::{Client, NewTag, VersionSelector};
+use piecelog_admin::{TagSummary, list_directory_tag_summaries, list_tag_summaries};
+use piecelog_client::{Client, ErrorKind, NewTag, Version, VersionSelector};
 use serde_json::json;
 
 use crate::arguments::{GlobalOptions, parse_duration};
@@ -14,18 +14,18 @@ use crate::output::format_table;
 
 #[derive(Subcommand)]
 pub enum TagCommand {
-    /// Name a version, which then stays readable, and print that version
+    /// Name a version of a file or the state of a directory tree, which then stays readable, and print that version
     Add(AddCommand),
-    /// List the tags of a file, ordered by version
+    /// List the tags of a file or directory, ordered by version
     #[command(alias = "list")]
     Ls {
-        /// File
+        /// File or directory
         path: String,
     },
     /// Remove a tag
     #[command(alias = "remove")]
     Rm {
-        /// File
+        /// File or directory
         path: String,
         /// Name of the tag
         name: String,
@@ -34,7 +34,7 @@ pub enum TagCommand {
 
 #[derive(Args)]
 pub struct AddCommand {
-    /// Version to tag [default: the latest]
+    /// Directory, or version of a file to tag [default: the latest]
     #[arg(value_name = "PATH[@SELECTOR]")]
     path: String,
     /// Name of the tag, which must not be all digits
@@ -58,12 +58,22 @@ impl TagCommand {
         match self {
             Self::Add(command) => command.run(client, options).await,
             Self::Ls { path } => {
-                let tags = list_tag_summaries(&client.open(&path).await?).await?;
+                let tags = match client.open(&path).await {
+                    Err(error) if error.kind == ErrorKind::IsADirectory => {
+                        list_directory_tag_summaries(client, &path).await?
+                    }
+                    file => list_tag_summaries(&file?).await?,
+                };
                 let table = format_table(["TAG", ">VERSION", "TTL"], tags.iter().map(format_row));
                 options.print_report(&tags, table)
             }
             Self::Rm { path, name } => {
-                let version = client.open(&path).await?.remove_tag(&name).await?;
+                let version = match client.open(&path).await {
+                    Err(error) if error.kind == ErrorKind::IsADirectory => {
+                        client.remove_directory_tag(&path, &name).await?
+                    }
+                    file => file?.remove_tag(&name).await?,
+                };
                 options.print_change(&json!({ "name": name, "version": version }), "");
                 Ok(())
             }
@@ -74,7 +84,40 @@ impl TagCommand {
 impl AddCommand {
     async fn run(self, client: &Client, options: &GlobalOptions) -> Result<()> {
         let tag = NewTag { name: self.name.clone(), ttl: self.ttl, replace: self.replace };
-        let version = match self.rank.zip(self.rank_count) {
+        let ranks = self.rank.zip(self.rank_count);
+        let is_directory = |error: &anyhow::Error| {
+            error
+                .downcast_ref()
+                .is_some_and(|error: &piecelog_client::Error| error.kind == ErrorKind::IsADirectory)
+        };
+        let version = match (self.tag_file(client, tag.clone(), options).await, ranks) {
+            (Err(error), None) if is_directory(&error) => {
+                client.add_directory_tag(&self.path, tag).await?
+            }
+            (Err(error), Some((rank, rank_count))) if is_directory(&error) => {
+                client
+                    .add_collective_directory_tag(
+                        &self.path,
+                        tag,
+                        rank,
+                        rank_count,
+                        options.timeout,
+                    )
+                    .await?
+            }
+            (version, _) => version?,
+        };
+        options.print_change(&json!({ "name": self.name, "version": version }), version);
+        Ok(())
+    }
+
+    async fn tag_file(
+        &self,
+        client: &Client,
+        tag: NewTag,
+        options: &GlobalOptions,
+    ) -> Result<Version> {
+        Ok(match self.rank.zip(self.rank_count) {
             Some((rank, rank_count)) => {
                 let (file, selector) = client.open_versioned(&self.path, false).await?;
                 ensure!(
@@ -84,9 +127,7 @@ impl AddCommand {
                 file.add_collective_tag(tag, rank, rank_count, options.timeout).await?
             }
             None => client.add_tag(&self.path, tag).await?,
-        };
-        options.print_change(&json!({ "name": self.name, "version": version }), version);
-        Ok(())
+        })
     }
 }
 

@@ -19,7 +19,7 @@ const MIN_OPERATION_TIMEOUT: Duration = Duration::from_secs(5);
     after_help = "Without --timeout, it waits indefinitely. After --timeout, it exits with 4."
 )]
 pub struct WaitCommand {
-    /// File, which may be created or replaced later, with a version number, tag or tag pattern
+    /// File or directory, which may be created or replaced later, with a version number, tag or tag pattern
     #[arg(value_name = "PATH@SELECTOR")]
     path: String,
 }

@@ -8,6 +8,7 @@ mod balance;
 mod client_operations;
 mod coded_pieces;
 mod crashes;
+mod directory_tags;
 mod file_commands;
 mod large_files;
 mod large_namespace;

@@ -7,7 +7,7 @@ use serde_json::json;
 
 use crate::support::{ChildGuard, TestCluster, wait_until};
 
-fn read_output(mut child: ChildGuard) -> String {
+pub fn read_output(mut child: ChildGuard) -> String {
     let output = std::io::read_to_string(child.0.stdout.take().unwrap()).unwrap();
     assert!(child.0.wait().unwrap().success());
     output

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
+use piecelog_proto::directory_tags::TreeSelection;
 use piecelog_proto::log::VersionSelector;
 use piecelog_proto::publication::ReachedVersion;
 use piecelog_proto::{ErrorKind, FileKey, Result, Version, format_error};
@@ -22,11 +23,37 @@ type Target = (FileKey, VersionSelector);
 
 impl Client {
     /// Waits until `PATH@SELECTOR` names a version, or fails with `WaitTimeout` after `timeout`.
-    /// The file may be created, replaced, renamed or removed in the meantime.
+    /// The file may be created, replaced, renamed or removed in the meantime. For
+    /// `DIRECTORY@SELECTOR`, it returns the version of the directory tag.
     pub async fn wait_for_path(&self, path: &str, timeout: Option<Duration>) -> Result<Version> {
         let watch =
             PathWatch { client: self.clone(), path: path.into(), selector: None, position: None };
-        Ok(watch.wait_for_version(timeout).await?.1.version)
+        let timeout = timeout.unwrap_or(MAX_TIMEOUT).min(MAX_TIMEOUT);
+        let end_time = Instant::now() + timeout;
+        let wait = || async {
+            if path.contains('@')
+                && let Some(tree) =
+                    self.wait_for_tree(path, TreeSelection::InPath, Version(0), end_time).await?
+            {
+                return Ok(tree
+                    .top()
+                    .content
+                    .map_or(tree.tag().key.version, |content| content.version));
+            }
+            match watch.wait_on_current_file(end_time, timeout).await {
+                // A directory has just been created.
+                Err(error)
+                    if matches!(
+                        error.kind,
+                        ErrorKind::VersionNotFound | ErrorKind::IsADirectory
+                    ) && self.find_tagged_path(path).await.transpose().is_some() =>
+                {
+                    Err(format_error!(NotFound, "{error}"))
+                }
+                result => Ok(result?.1.version),
+            }
+        };
+        repeat_while_absent(end_time, wait).await
     }
 
     /// Like [`crate::File::watch`], for whichever file `path` names. The path must exist at first.
@@ -55,7 +82,7 @@ impl Client {
         let position = Some((file, min_version));
         let watch = PathWatch { client: self.clone(), path: path.into(), selector, position };
         let versions = stream::try_unfold(watch, async |mut watch| {
-            let (key, reached) = watch.wait_for_version(None).await?;
+            let (key, reached) = watch.wait_for_version().await?;
             watch.position = Some((key, reached.version.next()));
             Ok(Some(((key, reached), watch)))
         });
@@ -72,25 +99,9 @@ struct PathWatch {
 }
 
 impl PathWatch {
-    async fn wait_for_version(
-        &self,
-        timeout: Option<Duration>,
-    ) -> Result<(FileKey, ReachedVersion)> {
-        let timeout = timeout.unwrap_or(MAX_TIMEOUT).min(MAX_TIMEOUT);
-        let end_time = Instant::now() + timeout;
-        loop {
-            let error = match self.wait_on_current_file(end_time, timeout).await {
-                Err(error) if error.kind == ErrorKind::NotFound => error,
-                Err(error) if error.kind == ErrorKind::Unavailable && Instant::now() < end_time => {
-                    error
-                }
-                result => return result,
-            };
-            if Instant::now() >= end_time {
-                return Err(format_error!(WaitTimeout, "the timeout elapsed, and {error}"));
-            }
-            sleep(CREATION_POLL_INTERVAL).await;
-        }
+    async fn wait_for_version(&self) -> Result<(FileKey, ReachedVersion)> {
+        let end_time = Instant::now() + MAX_TIMEOUT;
+        repeat_while_absent(end_time, || self.wait_on_current_file(end_time, MAX_TIMEOUT)).await
     }
 
     /// Fails with `NotFound` unless the path names one file from the start to the end of the wait.
@@ -138,5 +149,25 @@ impl PathWatch {
             }
             None => client.run_on_version(path, false, accept).await,
         }
+    }
+}
+
+/// Repeats `wait` while its path does not exist or the cluster is unavailable, until `end_time`.
+async fn repeat_while_absent<T, F: Future<Output = Result<T>>>(
+    end_time: Instant,
+    wait: impl Fn() -> F,
+) -> Result<T> {
+    loop {
+        let error = match wait().await {
+            Err(error) if error.kind == ErrorKind::NotFound => error,
+            Err(error) if error.kind == ErrorKind::Unavailable && Instant::now() < end_time => {
+                error
+            }
+            result => return result,
+        };
+        if Instant::now() >= end_time {
+            return Err(format_error!(WaitTimeout, "the timeout elapsed, and {error}"));
+        }
+        sleep(CREATION_POLL_INTERVAL).await;
     }
 }

@@ -13,7 +13,7 @@ use tokio::time::Instant;
 use crate::{File, MAX_TIMEOUT};
 
 /// The time that the last poll of a wait gets for its response, including a leader failover.
-const RESPONSE_ALLOWANCE: Duration = Duration::from_secs(2);
+pub(crate) const RESPONSE_ALLOWANCE: Duration = Duration::from_secs(2);
 
 /// Increasing versions of a file. The stream ends only after an error.
 pub type Watch = BoxStream<'static, Result<ReachedVersion>>;

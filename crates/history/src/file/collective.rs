@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use imbl::OrdMap;
-use piecelog_proto::publication::{JoinCollectiveTag, MAX_RANK_COUNT};
+use piecelog_proto::publication::{JoinCollectiveTag, MAX_RANK_COUNT, describe_collective_timeout};
 use piecelog_proto::{Error, Result, Version, format_error};
 use serde::{Deserialize, Serialize};
 
@@ -55,18 +55,6 @@ impl CollectiveTag {
         self.requests.insert(*rank, (header.lease.id, header.sequence));
         self.pending_timeout = self.pending_timeout.min(request.timeout);
         Ok(self.requests.len() == self.rank_count as usize)
-    }
-
-    fn describe_timeout(&self, name: &str) -> Error {
-        let leading_ranks =
-            self.requests.keys().zip(0..).take_while(|&(&rank, index)| rank == index);
-        format_error!(
-            WaitTimeout,
-            "collective tag {name:?} timed out with {} of {} ranks; the first missing rank is {}",
-            self.requests.len(),
-            self.rank_count,
-            leading_ranks.count()
-        )
     }
 }
 
@@ -135,7 +123,8 @@ impl File {
         if attempt.deadline_ms > now_ms {
             self.timers.insert((attempt.deadline_ms, Timer::CollectiveTag(name)));
         } else {
-            let error = attempt.describe_timeout(&name);
+            let error =
+                describe_collective_timeout(&name, attempt.requests.keys(), attempt.rank_count);
             self.end_collective_tag(name, Err(error), context);
         }
     }

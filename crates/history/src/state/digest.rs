@@ -29,8 +29,9 @@ impl LogState {
         digest.add_record("revisions", (revisions.tag_revision, revisions.rename_revision));
         let (files, leases, packs) =
             (self.files.clone(), context.leases.clone(), context.packs.clone());
-        let delegations = self.delegations.clone();
+        let (delegations, tree_holds) = (self.delegations.clone(), self.tree_holds.clone());
         move || {
+            tree_holds.versions.iter().for_each(|hold| digest.add_record("tree hold", hold));
             delegations.iter().for_each(|delegation| digest.add_record("delegation", delegation));
             files.range(ALL_FILES).for_each(|(id, file)| add_file(&mut digest, id, &file));
             add_leases(&mut digest, &leases);

@@ -104,8 +104,11 @@ impl LogState {
                 "max_count {max_count} exceeds the limit {MAX_PAGE_ITEMS}"
             ));
         }
-        let file = self.get_file(request.file.id)?;
-        let versions = file.versions.iter_retained(request.before.unwrap_or(Version(u64::MAX)));
+        let end = request.before.unwrap_or(Version(u64::MAX));
+        let newest = VersionSelector::Number(Version(end.0.saturating_sub(1)));
+        let file = self.get_readable_file(request.file.id, &newest)?;
+        let versions = (file.versions.iter_retained(end))
+            .filter(|&(version, _)| !file.is_deleted || file.is_pinned(version));
         let summaries = versions.take(max_count).map(|(version, info)| VersionSummary {
             version,
             kind: info.kind,
@@ -119,7 +122,9 @@ impl LogState {
     }
 
     pub fn diff_versions(&self, request: &DiffVersions) -> Result<DiffPage> {
-        let file = self.get_file(request.file.id)?;
+        self.get_readable_file(request.file.id, &VersionSelector::Number(request.old))?;
+        let file =
+            self.get_readable_file(request.file.id, &VersionSelector::Number(request.new))?;
         let versions = [request.old.min(request.new), request.old.max(request.new)];
         let old_size = file.versions.get_info(request.old)?.size;
         let new_size = file.versions.get_info(request.new)?.size;

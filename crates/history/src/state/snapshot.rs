@@ -69,6 +69,8 @@ enum Item {
         #[serde(with = "compact")] Vec<StridedWrite>,
     ),
     Extent(FileId, u64, #[serde(with = "compact")] Arc<Extent>),
+    /// The version of a tree, a file, and its held version.
+    TreeHold(#[serde(with = "compact")] ((u64, FileId), Version)),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -80,6 +82,8 @@ struct Header {
     last_lease: LeaseId,
     base_death_cursor: u64,
     tombstones: Arc<RangeInclusiveSet<u64>>,
+    #[serde(default)]
+    ended_trees: Arc<RangeInclusiveSet<u64>>,
     has_maintenance_backlog: bool,
     busy_files: BusyFiles,
 }
@@ -95,6 +99,7 @@ impl LogState {
             last_lease: context.leases.last_id,
             base_death_cursor: context.deaths.base_cursor,
             tombstones: self.tombstones.clone(),
+            ended_trees: self.tree_holds.ended_trees.clone(),
             has_maintenance_backlog: self.has_maintenance_backlog,
             busy_files: self.busy_files.clone(),
         };
@@ -104,6 +109,7 @@ impl LogState {
             .chain(context.index_limit_bytes.map(Item::IndexLimit))
             .chain(context.leases.timeout.map(Item::LeaseTimeout))
             .chain(iter_lazily(&self.delegations).map(Item::Delegation))
+            .chain(iter_lazily(&self.tree_holds.versions).map(Item::TreeHold))
             .chain(iter_lazily(&self.timers).map(Item::Timer))
             .chain(context.leases.by_id.iter_cloned().flat_map(split_lease))
             .chain(iter_lazily(&context.pieces).map(Item::Piece))
@@ -144,10 +150,12 @@ impl LogState {
                 context.leases.last_id = header.last_lease;
                 context.deaths.base_cursor = header.base_death_cursor;
                 self.tombstones = header.tombstones;
+                self.tree_holds.ended_trees = header.ended_trees;
                 self.has_maintenance_backlog = header.has_maintenance_backlog;
                 self.busy_files = header.busy_files;
             }
             Item::Delegation(delegation) => self.delegations.extend([delegation]),
+            Item::TreeHold(hold) => self.tree_holds.versions.extend([hold]),
             Item::Timer(timer) => self.timers.extend([timer]),
             Item::Lease((id, _)) if context.leases.by_id.get(id).is_some() => {
                 return Err(DecodeError::new(format_args!("lease {id} is repeated")));

@@ -10,7 +10,7 @@ use piecelog_proto::log::space::{
 };
 use piecelog_proto::{FileId, LeaseId, Version};
 
-use super::LogState;
+use super::{LogState, TreeHolds};
 use crate::block::{Block, Extent, Overwrites};
 use crate::file::File;
 use crate::file_table::ALL_FILES;
@@ -21,15 +21,18 @@ use crate::versions::VersionLog;
 /// Bounds the duration of a report. In further blocks, it counts the freed chunks too.
 const MAX_ANALYZED_ROW_COUNT: u64 = 1 << 25;
 
-type PinHolders = BTreeMap<(FileId, Version), Vec<(LeaseId, String)>>;
+/// Up to [`MAX_REPORTED_COUNT`] pins and trees of each held version.
+type Holders = BTreeMap<(FileId, Version), (Vec<(LeaseId, String)>, Vec<Version>)>;
 
 impl LogState {
     /// Returns a job that computes the report on any thread. The call itself takes constant time.
     pub fn prepare_space_report(&self) -> impl FnOnce() -> SpaceReport + Send + use<> {
         let (files, leases) = (self.files.clone(), self.context.leases.clone());
         let block_bytes = self.context.options.block_bytes;
+        let tree_holds = self.tree_holds.clone();
         move || {
-            let (mut report, mut pins) = (SpaceReport::default(), list_pin_holders(&leases));
+            let (mut report, mut holders) =
+                (SpaceReport::default(), list_holders(&leases, &tree_holds));
             let mut counter = FreedByteCounter {
                 overwrites: Overwrites::default(),
                 owner_map: OwnerMap::new(block_bytes),
@@ -37,7 +40,7 @@ impl LogState {
             };
             for (id, file) in files.range(ALL_FILES) {
                 let file_space =
-                    measure_file(id, &file, block_bytes.into(), &mut pins, &mut counter);
+                    measure_file(id, &file, block_bytes.into(), &mut holders, &mut counter);
                 report.total += file_space.usage;
                 report.files.push(file_space);
             }
@@ -47,17 +50,23 @@ impl LogState {
     }
 }
 
-fn list_pin_holders(leases: &LeaseTable) -> PinHolders {
-    let mut pins = PinHolders::new();
+fn list_holders(leases: &LeaseTable, tree_holds: &TreeHolds) -> Holders {
+    let mut holders = Holders::new();
+    for (&(tree, file), &version) in &tree_holds.versions {
+        let (_, trees) = holders.entry((file, version)).or_default();
+        if trees.len() < MAX_REPORTED_COUNT {
+            trees.push(Version(tree));
+        }
+    }
     for (id, lease) in leases.iter() {
         for (_, file, version) in lease.results.iter_pins() {
-            let holders = pins.entry((file, version)).or_default();
-            if holders.len() < MAX_REPORTED_COUNT {
-                holders.push((id, lease.client.to_string()));
+            let (pins, _) = holders.entry((file, version)).or_default();
+            if pins.len() < MAX_REPORTED_COUNT {
+                pins.push((id, lease.client.to_string()));
             }
         }
     }
-    pins
+    holders
 }
 
 struct FreedByteCounter {
@@ -102,7 +111,7 @@ fn measure_file(
     id: FileId,
     file: &File,
     block_bytes: u64,
-    pins: &mut PinHolders,
+    holders: &mut Holders,
     counter: &mut FreedByteCounter,
 ) -> FileSpace {
     let (mut usage, mut held_sizes) = (SpaceUsage::default(), BTreeMap::<Version, u64>::new());
@@ -136,18 +145,14 @@ fn measure_file(
     }
     let mut held_versions = Vec::new();
     for (version, held_bytes) in held_sizes {
-        let (tags, pins) = (file.tags.list_names(version), pins.remove(&(id, version)));
-        if tags.is_empty() {
+        let tags = file.tags.list_names(version);
+        let (pins, trees) = holders.remove(&(id, version)).unwrap_or_default();
+        if tags.is_empty() && trees.is_empty() {
             usage.pinned_bytes += held_bytes;
         } else {
             usage.tagged_bytes += held_bytes;
         }
-        held_versions.push(HeldVersion {
-            version,
-            held_bytes,
-            tags,
-            pins: pins.unwrap_or_default(),
-        });
+        held_versions.push(HeldVersion { version, held_bytes, tags, trees, pins });
     }
     held_versions.sort_by_key(|held| Reverse(held.held_bytes));
     held_versions.truncate(MAX_REPORTED_COUNT);

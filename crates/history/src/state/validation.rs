@@ -113,6 +113,7 @@ impl LogState {
             pin_count += 1;
         }
         ensure!(pin_count == expected, "the leases have {pin_count} pins; expected {expected}");
+        self.tree_holds.versions.iter().for_each(|(&(_, file), &version)| add_hold(file, version));
         for (id, file) in self.files.range(ALL_FILES) {
             file.iter_own_holds().for_each(|version| add_hold(id, version));
             for copy in &file.index.pending_copies {

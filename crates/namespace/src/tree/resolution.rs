@@ -6,7 +6,7 @@ use piecelog_proto::{InodeId, Result, format_error, require};
 use super::{DirectoryTree, describe_missing_entry};
 
 /// The most symbolic links in one resolution, as in Linux.
-const MAX_FOLLOWED_LINK_COUNT: usize = 40;
+pub(crate) const MAX_FOLLOWED_LINK_COUNT: usize = 40;
 
 /// How far a location leads through existing inodes.
 pub(crate) struct Resolution<'a> {

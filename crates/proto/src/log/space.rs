@@ -82,6 +82,9 @@ pub struct HeldVersion {
     /// Bytes that several held versions need count for the oldest.
     pub held_bytes: u64,
     pub tags: Vec<String>,
+    /// The versions of some of the directory tags that hold it.
+    #[serde(default)]
+    pub trees: Vec<Version>,
     /// The lease of each pin, with the description of its client.
     pub pins: Vec<(LeaseId, String)>,
 }

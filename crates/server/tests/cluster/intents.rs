@@ -9,7 +9,7 @@ use piecelog_proto::{ErrorKind, GroupId};
 
 use crate::fixture::{TestCluster, call_root, run_cluster};
 
-async fn find_root_leader(cluster: &TestCluster, client: &Client) -> usize {
+pub async fn find_root_leader(cluster: &TestCluster, client: &Client) -> usize {
     client.lookup("/").await.unwrap();
     let leader = client.router().get_presumed_leader(GroupId::ROOT);
     (0..cluster.machines.len()).find(|&index| Some(cluster.get_node_id(index)) == leader).unwrap()

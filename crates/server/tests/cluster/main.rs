@@ -8,6 +8,8 @@ mod compaction;
 mod dead_chunks;
 mod delayed_changes;
 mod detours;
+mod directory_tag_faults;
+mod directory_tags;
 mod diverged_replicas;
 mod failed_reads;
 mod fixture;

@@ -3,14 +3,10 @@
 use std::ops::Bound;
 use std::sync::Arc;
 
-use piecelog_proto::publication::validate_tag_pattern;
+use piecelog_proto::publication::{TagPattern, validate_tag_pattern};
 use piecelog_proto::{Result, Version};
-use wildmatch::WildMatchPattern;
 
 use super::TagTable;
-
-/// Names cannot contain NUL, so `*` is the only wildcard.
-type TagPattern = WildMatchPattern<'*', '\0'>;
 
 /// A waiter that has missed more additions than this searches all tags again.
 const MAX_RECENT_NAME_COUNT: usize = 64;

@@ -1,7 +1,7 @@
 //! The text form of a version selector.
 
-use piecelog_proto::log::VersionSelector;
-use piecelog_proto::{Result, Version, format_error};
+use crate::log::VersionSelector;
+use crate::{Result, Version, format_error};
 
 /// Parses a version number, or else a tag name or pattern.
 pub fn parse_selector(text: &str) -> Result<VersionSelector> {

@@ -1,0 +1,156 @@
+//! Looks up, lists and reads the entries of one directory tag.
+
+use std::collections::BTreeMap;
+
+use piecelog_proto::directory_tags::{
+    DirectoryTag, ListTaggedEntries, TaggedEntry, TaggedLookup, TreeKey, TreeSelection,
+};
+use piecelog_proto::log::{FileStatus, VersionSelector};
+use piecelog_proto::namespace::{EntryKey, Location};
+use piecelog_proto::{FileKey, GroupId, InodeId, Result, Version, format_error};
+
+use super::join_paths;
+use super::tags::require_tree;
+use crate::client::get_file_key;
+use crate::{Client, Snapshot};
+
+/// One resolution of a selector: the tree of a directory tag, or the part of it at one entry, its *top*.
+/// The paths in its methods are relative to the top.
+///
+/// It holds no resources. Once the tag is removed or has expired, lookups fail with `VersionExpired`.
+#[derive(Clone)]
+pub struct TaggedTree {
+    pub(super) client: Client,
+    lookup: TaggedLookup,
+}
+
+impl TaggedTree {
+    pub(super) fn new(client: Client, lookup: TaggedLookup) -> Self {
+        Self { client, lookup }
+    }
+
+    pub fn tag(&self) -> &DirectoryTag {
+        &self.lookup.tag
+    }
+
+    pub fn top(&self) -> &TaggedEntry {
+        &self.lookup.entry
+    }
+
+    /// Returns the path of the top in the tagged directory. It is empty for that directory itself.
+    pub fn top_path(&self) -> &str {
+        &self.lookup.relative_path
+    }
+
+    /// Follows the symbolic links that stay in the tagged directory.
+    pub async fn open_subtree(&self, path: &str) -> Result<Self> {
+        let (key, path) = (self.tag().key, format!("/{}/{path}", self.top_path()));
+        let location = Location { base: key.directory, ..self.client.parse_location(&path)? };
+        require_tree(self.client.look_up_tagged(location, TreeSelection::Key(key)).await?, &path)
+    }
+
+    pub async fn look_up(&self, path: &str) -> Result<TaggedEntry> {
+        Ok(self.open_subtree(path).await?.lookup.entry)
+    }
+
+    /// Returns the entries of the directory `path`, ordered by name.
+    pub async fn list(&self, path: &str) -> Result<Vec<(String, TaggedEntry)>> {
+        let inode =
+            if path.is_empty() { self.top().inode } else { self.look_up(path).await?.inode };
+        if !inode.is_directory() {
+            let path = join_paths(self.top_path(), path);
+            return Err(format_error!(
+                NotADirectory,
+                "{path:?} in the directory tag is not a directory"
+            ));
+        }
+        self.client.list_tagged_directory(self.tag().key, inode.id).await
+    }
+
+    /// Returns the top, with an empty path, and all entries below it. A directory precedes its entries.
+    pub async fn walk(&self) -> Result<Vec<(String, TaggedEntry)>> {
+        let mut entries = vec![(String::new(), self.top().clone())];
+        if !self.top().inode.is_directory() {
+            return Ok(entries);
+        }
+        let mut children = BTreeMap::<InodeId, Vec<_>>::new();
+        for (key, entry) in
+            self.client.list_tagged_entries(self.tag().key, InodeId(0), true).await?
+        {
+            children.entry(key.directory).or_default().push((key.name, entry));
+        }
+        let mut index = 0;
+        while let Some((path, entry)) = entries.get(index) {
+            let (path, children) =
+                (path.clone(), children.remove(&entry.inode.id).unwrap_or_default());
+            entries.extend(
+                children.into_iter().map(|(name, child)| (join_paths(&path, &name), child)),
+            );
+            index += 1;
+        }
+        Ok(entries)
+    }
+
+    /// Returns the content of an entry of this tree without a request. The tag keeps it readable.
+    pub fn attach_snapshot(&self, entry: &TaggedEntry) -> Result<Snapshot> {
+        let key = get_file_key(&entry.inode.id.into(), entry.inode)?;
+        let content = entry.content.expect("a tagged file has content");
+        Ok(self.client.attach_file(key, 0).attach_snapshot(content.version, content.size))
+    }
+
+    /// Pins the file `path`, which then stays readable even after the end of the tag.
+    pub async fn pin(&self, path: &str) -> Result<Snapshot> {
+        let (key, version) = self.open_subtree(path).await?.get_file_version()?;
+        self.client.attach_file(key, 0).pin(VersionSelector::Number(version)).await
+    }
+
+    /// Returns the file at the top, and its tagged version.
+    pub fn get_file_version(&self) -> Result<(FileKey, Version)> {
+        let location = Location::parse(&format!("/{}", self.top_path()))?;
+        let key = get_file_key(&location, self.top().inode)?;
+        Ok((key, self.top().content.expect("a tagged file has content").version))
+    }
+
+    /// Describes the file at the top as if its tagged version were its only one.
+    pub fn get_file_status(&self) -> Result<FileStatus> {
+        self.get_file_version()?;
+        Ok(self.top().content.expect("a tagged file has content").into())
+    }
+}
+
+impl Client {
+    /// Returns the entries of the inode `directory` in `tree`, ordered by name.
+    pub async fn list_tagged_directory(
+        &self,
+        tree: TreeKey,
+        directory: InodeId,
+    ) -> Result<Vec<(String, TaggedEntry)>> {
+        let entries = self.list_tagged_entries(tree, directory, false).await?.into_iter();
+        Ok(entries.map(|(key, entry)| (key.name.to_string(), entry)).collect())
+    }
+
+    async fn list_tagged_entries(
+        &self,
+        tree: TreeKey,
+        first_directory: InodeId,
+        includes_all_directories: bool,
+    ) -> Result<Vec<(EntryKey, TaggedEntry)>> {
+        let start_after = EntryKey::new(first_directory, "");
+        let (mut request, mut entries) =
+            (ListTaggedEntries { tree, start_after, includes_all_directories }, Vec::new());
+        loop {
+            let page = self.session.query_group(GroupId::ROOT, &request).await?;
+            entries.extend(page.entries);
+            let Some((key, _)) = entries.last().filter(|_| page.has_more) else {
+                return Ok(entries);
+            };
+            request.start_after = key.clone();
+        }
+    }
+}
+
+impl std::fmt::Debug for TaggedTree {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.debug_tuple("TaggedTree").field(self.tag()).field(&self.top_path()).finish()
+    }
+}

@@ -1,0 +1,195 @@
+//! Adds, removes, lists and selects the tags of a directory.
+
+use std::time::Duration;
+
+use piecelog_proto::directory_tags::{
+    ChangeDirectoryTag, DirectoryTag, ListDirectoryTags, LookupTagged, TagChange, TreeSelection,
+};
+use piecelog_proto::log::VersionSelector;
+use piecelog_proto::namespace::Location;
+use piecelog_proto::publication::{MAX_PAGE_ITEMS, NewTag, validate_tag_name};
+use piecelog_proto::{Error, ErrorKind, GroupId, Result, Version, format_error};
+use piecelog_rpc::CallError;
+use tokio::time::Instant;
+
+use crate::publication::{RESPONSE_ALLOWANCE, should_repeat_poll};
+use crate::{Client, MAX_TIMEOUT, TaggedTree, classify_failed_change};
+
+impl Client {
+    /// Records the entries below the directory `path` and the latest version of each file, and returns
+    /// the version of the tag. It reflects every write and change acknowledged before the call.
+    pub async fn add_directory_tag(&self, path: &str, tag: NewTag) -> Result<Version> {
+        self.add_collective_directory_tag(path, tag, 0, 1, Some(Duration::ZERO)).await
+    }
+
+    /// Waits until all `rank_count` ranks have called, and then tags the directory for all of them.
+    ///
+    /// `timeout` defaults to that of the client. If it elapses for any rank, or a rank is silent for the
+    /// lease timeout, before all have called, the attempt fails for all ranks and leaves no tag.
+    pub async fn add_collective_directory_tag(
+        &self,
+        path: &str,
+        tag: NewTag,
+        rank: u32,
+        rank_count: u32,
+        timeout: Option<Duration>,
+    ) -> Result<Version> {
+        validate_tag_name(&tag.name)?;
+        let timeout = timeout.unwrap_or(self.options().timeout).min(MAX_TIMEOUT);
+        self.change_directory_tag(path, TagChange::Add { tag, rank, rank_count, timeout }, timeout)
+            .await
+    }
+
+    /// Removes a tag, and returns its version.
+    pub async fn remove_directory_tag(&self, path: &str, name: &str) -> Result<Version> {
+        validate_tag_name(name)?;
+        self.change_directory_tag(path, TagChange::Remove { name: name.into() }, Duration::ZERO)
+            .await
+    }
+
+    /// Returns the tags of a directory, ordered by version.
+    pub async fn list_directory_tags(&self, path: &str) -> Result<Vec<DirectoryTag>> {
+        let mut request =
+            ListDirectoryTags { location: self.parse_location(path)?, min_version: Version(0) };
+        let mut tags = Vec::new();
+        loop {
+            let page = self.session.query_group(GroupId::ROOT, &request).await?;
+            let last_key = page.get(MAX_PAGE_ITEMS - 1).map(|tag| tag.key);
+            tags.extend(page);
+            let Some(key) = last_key else { return Ok(tags) };
+            (request.location, request.min_version) = (key.directory.into(), key.version.next());
+        }
+    }
+
+    /// Selects a tag of the directory `path`. `Latest` selects the one with the highest version.
+    pub async fn open_tree(&self, path: &str, selector: VersionSelector) -> Result<TaggedTree> {
+        let tree =
+            self.look_up_tagged(self.parse_location(path)?, TreeSelection::Selector(selector));
+        require_tree(tree.await?, path)
+    }
+
+    /// Opens `DIRECTORY@SELECTOR[/PATH]`, which may be any kind of entry.
+    pub async fn open_tagged_path(&self, path: &str) -> Result<TaggedTree> {
+        require_tree(self.find_tagged_path(path).await?, path)
+    }
+
+    /// Like [`Self::open_tagged_path`], but returns `None` if `path` has another form, or if an entry
+    /// has the name with the `@`.
+    pub async fn find_tagged_path(&self, path: &str) -> Result<Option<TaggedTree>> {
+        if !path.contains('@') {
+            return Ok(None);
+        }
+        let location = self.parse_location(path)?;
+        let tree = self.look_up_tagged(location, TreeSelection::InPath).await?;
+        if path.ends_with('/') && tree.as_ref().is_some_and(|tree| !tree.top().inode.is_directory())
+        {
+            return Err(format_error!(NotADirectory, "{path:?} is not a directory"));
+        }
+        Ok(tree)
+    }
+
+    /// Waits until `selector` selects a tag of the directory `path` with at least `min_version`, or
+    /// fails with `WaitTimeout` after `timeout`.
+    pub async fn wait_for_directory_tag(
+        &self,
+        path: &str,
+        selector: VersionSelector,
+        min_version: Version,
+        timeout: Option<Duration>,
+    ) -> Result<TaggedTree> {
+        let end_time = Instant::now() + timeout.unwrap_or(MAX_TIMEOUT).min(MAX_TIMEOUT);
+        let tree = TreeSelection::Selector(selector);
+        require_tree(self.wait_for_tree(path, tree, min_version, end_time).await?, path)
+    }
+
+    /// Returns the tagged entry at `location`, whose lookup among the live entries has given `error`.
+    /// If `location` names no tag, it returns that error.
+    pub(crate) async fn fall_back_to_tag(
+        &self,
+        location: &Location,
+        error: Error,
+    ) -> Result<TaggedTree> {
+        if error.kind != ErrorKind::NotFound || !location.path.as_str().contains('@') {
+            return Err(error);
+        }
+        Box::pin(self.look_up_tagged(location.clone(), TreeSelection::InPath)).await?.ok_or(error)
+    }
+
+    pub(crate) async fn wait_for_tree(
+        &self,
+        path: &str,
+        tree: TreeSelection,
+        min_version: Version,
+        end_time: Instant,
+    ) -> Result<Option<TaggedTree>> {
+        let (session, location) = (&self.session, self.parse_location(path)?);
+        let mut request =
+            LookupTagged { location, tree, min_version, poll_timeout: Duration::ZERO };
+        loop {
+            request.poll_timeout = session.get_poll_timeout().min(end_time - Instant::now());
+            let deadline = (session.compute_deadline() + request.poll_timeout)
+                .min(end_time.max(Instant::now()) + RESPONSE_ALLOWANCE);
+            let result = session.router.poll_group(GroupId::ROOT, &request, deadline).await;
+            if should_repeat_poll(&result, deadline, Some(end_time)) {
+                continue;
+            }
+            match result.map_err(Error::from) {
+                Err(error) if error.kind != ErrorKind::VersionNotFound => return Err(error),
+                Err(_) if Instant::now() < end_time => {}
+                Err(error) => {
+                    return Err(format_error!(WaitTimeout, "the timeout elapsed, and {error}"));
+                }
+                Ok(lookup) => return Ok(lookup.map(|lookup| TaggedTree::new(self.clone(), lookup))),
+            }
+        }
+    }
+
+    /// See [`LookupTagged`].
+    pub async fn look_up_tagged(
+        &self,
+        location: Location,
+        tree: TreeSelection,
+    ) -> Result<Option<TaggedTree>> {
+        let request =
+            LookupTagged { location, tree, min_version: Version(0), poll_timeout: Duration::ZERO };
+        let lookup = self.session.query_group(GroupId::ROOT, &request).await?;
+        Ok(lookup.map(|lookup| TaggedTree::new(self.clone(), lookup)))
+    }
+
+    /// The change may wait for other ranks for `wait_timeout`, in addition to the timeout of the client.
+    async fn change_directory_tag(
+        &self,
+        path: &str,
+        change: TagChange,
+        wait_timeout: Duration,
+    ) -> Result<Version> {
+        let (session, location) = (&self.session, self.parse_location(path)?);
+        let start_deadline = session.compute_deadline();
+        let request = ChangeDirectoryTag {
+            request_id: self.generate_request_id(),
+            known_result_count: self.fetch_result_count(start_deadline).await?,
+            location,
+            change,
+            poll_timeout: session.get_poll_timeout(),
+        };
+        let (mut may_have_applied, end_time) = (false, start_deadline + wait_timeout);
+        loop {
+            let failure = match session.router.poll_group(GroupId::ROOT, &request, end_time).await {
+                Ok(Some(version)) => return Ok(version),
+                Ok(None) => {
+                    may_have_applied = true;
+                    continue;
+                }
+                Err(failure) => failure,
+            };
+            may_have_applied |= failure.may_have_applied;
+            return Err(classify_failed_change(CallError { may_have_applied, ..failure }));
+        }
+    }
+}
+
+pub(super) fn require_tree(tree: Option<TaggedTree>, path: &str) -> Result<TaggedTree> {
+    tree.ok_or_else(|| {
+        format_error!(NotFound, "{path:?} names no directory tag; expected DIRECTORY@SELECTOR")
+    })
+}

@@ -1,0 +1,95 @@
+//! The versions that the trees of directory tags hold. Like a pin, such a hold survives the deletion
+//! of its file.
+
+use std::ops::RangeInclusive;
+
+use imbl::OrdMap;
+use piecelog_proto::directory_tags::{MAX_HOLDS_PER_COMMAND, TaggedContent};
+use piecelog_proto::{FileId, Result, RpcError, Version, format_error};
+use rangemap::RangeInclusiveSet;
+use triomphe::Arc;
+
+use super::LogState;
+
+/// A clone takes constant time.
+#[derive(Clone, Default)]
+pub struct TreeHolds {
+    /// By the version of the tree.
+    pub(super) versions: OrdMap<(u64, FileId), Version>,
+    /// The trees for which a delayed command must hold nothing.
+    pub(super) ended_trees: Arc<RangeInclusiveSet<u64>>,
+}
+
+impl TreeHolds {
+    /// Returns whether all of `trees` have ended, and hold nothing.
+    pub fn is_released(&self, trees: &RangeInclusive<u64>) -> bool {
+        self.ended_trees.gaps(trees).next().is_none() && self.iter_holds(trees).next().is_none()
+    }
+
+    fn iter_holds(&self, trees: &RangeInclusive<u64>) -> impl Iterator<Item = (u64, FileId)> {
+        let (holds, last_tree) = (self.versions.range((*trees.start(), FileId(0))..), *trees.end());
+        holds.map(|(&key, _)| key).take_while(move |&(tree, _)| tree <= last_tree)
+    }
+
+    fn require_active_tree(&self, tree: Version) -> Result<()> {
+        match self.ended_trees.contains(&tree.0) {
+            true => Err(format_error!(Conflict, "the tree with version {tree} has ended")),
+            false => Ok(()),
+        }
+    }
+}
+
+impl LogState {
+    pub fn tree_holds(&self) -> &TreeHolds {
+        &self.tree_holds
+    }
+
+    pub fn has_tree_hold(&self, tree: Version, file: FileId) -> bool {
+        self.tree_holds.versions.contains_key(&(tree.0, file))
+    }
+
+    /// Returns what [`crate::Command::HoldVersions`] has held, or `None` if `file` was deleted before.
+    pub fn find_held_content(
+        &self,
+        tree: Version,
+        file: FileId,
+    ) -> Result<Option<TaggedContent>, RpcError> {
+        self.tree_holds.require_active_tree(tree)?;
+        let Some(&version) = self.tree_holds.versions.get(&(tree.0, file)) else {
+            return self.get_file(file).map_or(Ok(None), |_| Err(RpcError::Delegated { file }));
+        };
+        let info =
+            self.files.get(&file).expect("a held file is stored").versions.get_info(version)?;
+        Ok(Some(TaggedContent {
+            version,
+            size: info.size,
+            committed_unix_ms: info.committed_unix_ms,
+        }))
+    }
+
+    pub(super) fn hold_versions(&mut self, tree: Version, files: Vec<FileId>) -> Result<()> {
+        self.tree_holds.require_active_tree(tree)?;
+        for id in files {
+            if self.has_tree_hold(tree, id) || self.find_delegation(id).is_some() {
+                continue;
+            }
+            let hold = self.update_file(id, |file, _| {
+                let version = file.versions.get_latest();
+                file.versions.acquire_hold(version).map(|_| version)
+            });
+            self.tree_holds.versions.extend(hold.map(|version| ((tree.0, id), version)));
+        }
+        Ok(())
+    }
+
+    pub(super) fn end_trees(&mut self, trees: RangeInclusive<u64>) {
+        if trees.is_empty() {
+            return;
+        }
+        for key in Vec::from_iter(self.tree_holds.iter_holds(&trees).take(MAX_HOLDS_PER_COMMAND)) {
+            let version = self.tree_holds.versions.remove(&key).expect("the hold is listed");
+            self.update_stored_file(key.1, |file, _| file.release_hold(version));
+        }
+        Arc::make_mut(&mut self.tree_holds.ended_trees).insert(trees);
+    }
+}

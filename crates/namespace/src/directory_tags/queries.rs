@@ -1,0 +1,236 @@
+//! Selects a tree, and looks up and lists its entries.
+
+use std::time::Duration;
+
+use piecelog_proto::directory_tags::{
+    DirectoryTag, ListDirectoryTags, ListTaggedEntries, LookupTagged, TaggedEntry, TaggedLookup,
+    TaggedPage, TreeKey, TreeSelection,
+};
+use piecelog_proto::log::VersionSelector;
+use piecelog_proto::namespace::{EntryKey, LinkPolicy, Location};
+use piecelog_proto::publication::{MAX_PAGE_ITEMS, TagPattern, validate_tag_pattern};
+use piecelog_proto::selector::parse_selector;
+use piecelog_proto::{InodeId, Result, Version, format_error, require};
+
+use super::chunks::get_top_key;
+use super::{DirectoryTags, StoredTree};
+use crate::Namespace;
+use crate::tree::{MAX_FOLLOWED_LINK_COUNT, require_directory};
+
+/// Bounds the size of a page whose entries have large extended attributes.
+const MAX_CHUNKS_PER_PAGE: usize = 64;
+
+impl Namespace {
+    /// `clock_ms` is the leader's current time, which the TTL of the tag refers to.
+    pub fn look_up_tagged(
+        &self,
+        request: &LookupTagged,
+        clock_ms: u64,
+    ) -> Result<Option<TaggedLookup>> {
+        let LookupTagged { location, min_version, .. } = request;
+        let tags = &self.directory_tags;
+        let (key, base, names) = match &request.tree {
+            TreeSelection::InPath => {
+                let Some((directory, selector, names)) = self.split_tagged_location(location)
+                else {
+                    return Ok(None);
+                };
+                (tags.select_tree(directory, &selector, *min_version)?, directory, names)
+            }
+            TreeSelection::Selector(selector) => {
+                let directory = self.get_directory_id(location)?;
+                (tags.select_tree(directory, selector, *min_version)?, directory, Vec::new())
+            }
+            &TreeSelection::Key(key) => (key, location.base, location.path.components().collect()),
+        };
+        let tree = tags.get_tree(key)?;
+        let (relative_path, entry) = tags.resolve_names(tree, base, &names, location)?;
+        let tag = describe_tree(key, tree, clock_ms);
+        Ok(Some(TaggedLookup { tag, entry, relative_path }))
+    }
+
+    pub fn list_directory_tags(
+        &self,
+        request: &ListDirectoryTags,
+        clock_ms: u64,
+    ) -> Result<Vec<DirectoryTag>> {
+        let directory = self.get_directory_id(&request.location)?;
+        let trees = self.directory_tags.iter_directory_trees(directory, request.min_version);
+        let trees = trees.filter(|(_, tree)| tree.name.is_some()).take(MAX_PAGE_ITEMS);
+        Ok(trees.map(|(&key, tree)| describe_tree(key, tree, clock_ms)).collect())
+    }
+
+    /// Returns the directory of `DIRECTORY@SELECTOR/PATH`.
+    pub fn find_tagged_directory(&self, location: &Location) -> Option<InodeId> {
+        Some(self.split_tagged_location(location)?.0)
+    }
+
+    /// Returns the parts of `DIRECTORY@SELECTOR/PATH`, unless an entry has the name with the `@`.
+    pub(super) fn split_tagged_location<'a>(
+        &'a self,
+        location: &'a Location,
+    ) -> Option<(InodeId, VersionSelector, Vec<&'a str>)> {
+        if !location.path.as_str().contains('@') {
+            return None;
+        }
+        let resolution = self.tree.resolve(location).ok()?;
+        let (tagged_name, names) = resolution.missing_names.split_first()?;
+        let (name, selector) = tagged_name.rsplit_once('@')?;
+        let parent = resolution.inode.id;
+        if name.is_empty() && parent != InodeId::ROOT {
+            return None;
+        }
+        let links =
+            if location.links == LinkPolicy::Never { location.links } else { LinkPolicy::Follow };
+        let directory = Location { links, ..Location::from_name(parent, name).ok()? };
+        Some((
+            self.get_directory_id(&directory).ok()?,
+            parse_selector(selector).ok()?,
+            names.to_vec(),
+        ))
+    }
+
+    fn get_directory_id(&self, location: &Location) -> Result<InodeId> {
+        let inode = self.tree.get_inode(location)?;
+        require_directory(&inode, location).map(|()| inode.id)
+    }
+}
+
+impl DirectoryTags {
+    pub fn list_entries(
+        &self,
+        request: &ListTaggedEntries,
+        max_count: usize,
+    ) -> Result<TaggedPage> {
+        let ListTaggedEntries { tree, start_after, includes_all_directories } = request;
+        let ids = &self.get_tree(*tree)?.chunk_ids;
+        let ids = &ids[self.chunks.find_index(ids, start_after)..];
+        let mut entries = Vec::new();
+        for &id in ids.iter().take(MAX_CHUNKS_PER_PAGE) {
+            for (key, entry) in self.chunks.get_chunk(id).decode_entries()? {
+                let has_more = *includes_all_directories || key.directory <= start_after.directory;
+                if !has_more || entries.len() == max_count {
+                    return Ok(TaggedPage { entries, has_more });
+                }
+                entries.extend((key > *start_after).then_some((key, entry)));
+            }
+        }
+        Ok(TaggedPage { entries, has_more: ids.len() > MAX_CHUNKS_PER_PAGE })
+    }
+
+    pub(super) fn find_newest_name(&self, directory: InodeId) -> Option<&str> {
+        let mut trees = self.iter_directory_trees(directory, Version(0)).rev();
+        trees.find_map(|(_, tree)| tree.name.as_deref())
+    }
+
+    pub(super) fn select_tree(
+        &self,
+        directory: InodeId,
+        selector: &VersionSelector,
+        min_version: Version,
+    ) -> Result<TreeKey> {
+        let pattern = match selector {
+            &VersionSelector::Number(version) => {
+                let key = TreeKey { directory, version };
+                return self.get_tree(key).map(|_| key);
+            }
+            VersionSelector::Latest => "*",
+            VersionSelector::Tag(pattern) => pattern,
+        };
+        validate_tag_pattern(pattern)?;
+        let key = if pattern.contains('*') {
+            let pattern = TagPattern::new(pattern);
+            let is_match =
+                |tree: &StoredTree| tree.name.as_ref().is_some_and(|name| pattern.matches(name));
+            let mut trees = self.iter_directory_trees(directory, min_version).rev();
+            trees.find(|(_, tree)| is_match(tree)).map(|(&key, _)| key)
+        } else {
+            self.find_named_tree(directory, pattern).filter(|key| key.version >= min_version)
+        };
+        key.ok_or_else(|| {
+            format_error!(VersionNotFound, "no tag of the directory matches {pattern:?}")
+        })
+    }
+
+    fn get_tree(&self, key @ TreeKey { version, .. }: TreeKey) -> Result<&StoredTree> {
+        self.trees.get(&key).ok_or_else(|| match self.ended_versions.contains(&version.0) {
+            true => format_error!(
+                VersionExpired,
+                "the directory tag with version {version} has been removed or has expired"
+            ),
+            false => {
+                format_error!(VersionNotFound, "the directory has no tag with version {version}")
+            }
+        })
+    }
+
+    fn find_entry(&self, tree: &StoredTree, key: &EntryKey) -> Result<Option<TaggedEntry>> {
+        let Some(&id) = tree.chunk_ids.get(self.chunks.find_index(&tree.chunk_ids, key)) else {
+            return Ok(None);
+        };
+        let mut entries = self.chunks.get_chunk(id).decode_entries()?.into_iter();
+        Ok(entries.find(|(other, _)| other == key).map(|(_, entry)| entry))
+    }
+
+    /// Resolves `names` from the directory `base`, or from the top if they are empty. It follows the
+    /// symbolic links that `location` permits, if they stay below `base`. Returns the path without links.
+    fn resolve_names(
+        &self,
+        tree: &StoredTree,
+        base: InodeId,
+        names: &[&str],
+        location: &Location,
+    ) -> Result<(String, TaggedEntry)> {
+        let describe_absence =
+            || format_error!(NotFound, "{location} does not exist in the directory tag");
+        let mut names = Vec::from_iter(names.iter().rev().map(|&name| name.to_owned()));
+        let (mut ancestry, mut link_count) = (Vec::<(String, TaggedEntry)>::new(), 0);
+        while let Some(name) = names.pop() {
+            let directory = ancestry.last().map(|(_, entry)| &entry.inode);
+            directory.map_or(Ok(()), |inode| require_directory(inode, location))?;
+            let key = EntryKey::new(directory.map_or(base, |inode| inode.id), &name);
+            let entry = match name.as_str() {
+                "" | "." => continue,
+                ".." => {
+                    require!(
+                        ancestry.pop().is_some(),
+                        "a symbolic link in {location} leaves the directory tag"
+                    );
+                    continue;
+                }
+                _ => self.find_entry(tree, &key)?.ok_or_else(describe_absence)?,
+            };
+            let is_followed = location.links.follows_link(names.is_empty());
+            match entry.details.link_target.as_deref().filter(|_| is_followed) {
+                None => ancestry.push((name, entry)),
+                Some(target) => {
+                    link_count += 1;
+                    require!(
+                        link_count <= MAX_FOLLOWED_LINK_COUNT && !target.starts_with('/'),
+                        "{location} leads through an absolute symbolic link, or through more than \
+                         {MAX_FOLLOWED_LINK_COUNT} links"
+                    );
+                    names.extend(target.rsplit('/').map(str::to_owned));
+                }
+            }
+        }
+        let path = Vec::from_iter(ancestry.iter().map(|(name, _)| name.as_str())).join("/");
+        let entry = match ancestry.pop() {
+            Some((_, entry)) => Some(entry),
+            None => self.find_entry(tree, &get_top_key())?.filter(|top| top.inode.id == base),
+        };
+        Ok((path, entry.ok_or_else(describe_absence)?))
+    }
+}
+
+fn describe_tree(key: TreeKey, tree: &StoredTree, clock_ms: u64) -> DirectoryTag {
+    DirectoryTag {
+        key,
+        name: tree.name.as_deref().unwrap_or_default().to_owned(),
+        ttl: tree
+            .deadline_ms
+            .map(|deadline_ms| Duration::from_millis(deadline_ms.saturating_sub(clock_ms))),
+        created_unix_ms: tree.created_unix_ms,
+        entry_count: tree.entry_count,
+    }
+}
