@@ -1,4 +1,6 @@
-//! The state of Raft replicas, as shown to operators.
+//! The state of Raft replicas, as shown to operators and to callers that look for a leader.
+
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
@@ -8,6 +10,30 @@ define_methods! {
     710, Reader: GetReplicaStatus => Vec<ReplicaStatus>;
     711, Reader: VerifyRaftFiles => Vec<String>;
     712, Reader: CompareReplicas => Vec<ReplicaStatus>;
+    719, Reader: WaitForLeader => Option<NodeId>;
+}
+
+pub const LEADER_WATCH_TIMEOUT: Duration = Duration::from_millis(500);
+
+/// Returns the leader that a member knows, once that is news or after [`LEADER_WATCH_TIMEOUT`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct WaitForLeader {
+    pub group: GroupId,
+    pub known: KnownLeader,
+}
+
+/// What members have told a caller about the leader, without that leading to an answer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum KnownLeader {
+    Unknown,
+    Absent,
+    Node(NodeId),
+}
+
+impl KnownLeader {
+    pub fn is_news(self, leader: Option<NodeId>) -> bool {
+        self == Self::Unknown || leader.is_some_and(|leader| self != Self::Node(leader))
+    }
 }
 
 /// Reads the identity of the recipient and, with the log role, its write-ahead log and snapshots.

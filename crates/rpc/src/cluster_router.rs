@@ -19,6 +19,7 @@ use crate::handshake::HandshakeError;
 use crate::moved_nodes::MovedNodes;
 use crate::relay::detour::Detours;
 use crate::relay::route::ChosenRelays;
+use crate::retry_gate::RetryGate;
 use crate::{ConnectionPool, SeenRevisions};
 
 /// The delay after which the second seed is asked too, and after which a seed is asked again.
@@ -48,6 +49,7 @@ struct Shared {
     leaders: RwLock<FxHashMap<GroupId, NodeId>>,
     /// The time until which the leader of a group counts as overloaded.
     overload_end_times: RwLock<FxHashMap<GroupId, Instant>>,
+    retry_gates: Mutex<FxHashMap<GroupId, RetryGate>>,
     relays: ChosenRelays,
     detours: Detours,
     last_refresh_time: Mutex<Option<Instant>>,
@@ -65,6 +67,7 @@ impl ClusterRouter {
             moved_nodes: MovedNodes::default(),
             leaders: RwLock::default(),
             overload_end_times: RwLock::default(),
+            retry_gates: Mutex::default(),
             relays: ChosenRelays::default(),
             detours: Detours::default(),
             last_refresh_time: Mutex::default(),
@@ -176,6 +179,14 @@ impl ClusterRouter {
         if self.get_presumed_leader(group) != Some(leader) {
             self.0.leaders.write().insert(group, leader);
         }
+    }
+
+    pub(crate) fn with_retry_gate<T>(
+        &self,
+        group: GroupId,
+        update: impl FnOnce(&mut RetryGate) -> T,
+    ) -> T {
+        update(self.0.retry_gates.lock().entry(group).or_default())
     }
 
     pub(crate) fn record_overload(&self, group: GroupId, duration: Duration) {

@@ -21,6 +21,7 @@ mod pool;
 mod private_toml;
 mod relay;
 mod responder;
+mod retry_gate;
 mod router;
 mod seen_revisions;
 mod send_queue;

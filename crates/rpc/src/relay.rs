@@ -10,6 +10,7 @@
 
 pub(crate) mod detour;
 pub(crate) mod identity;
+mod leader_watches;
 pub(crate) mod route;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -19,6 +20,8 @@ use std::time::Duration;
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
+use piecelog_proto::cluster::Endpoint;
+use piecelog_proto::consensus::WaitForLeader;
 use piecelog_proto::log::{
     AcquirePin, CloseLease, CommitRequest, GetFileStatus, OpenLease, RenewLease,
 };
@@ -32,6 +35,7 @@ use tokio::sync::{Semaphore, mpsc};
 use tokio::time::Instant;
 
 use self::identity::call_for_peer;
+use self::leader_watches::LeaderWatches;
 use crate::{Call, ClusterRouter, Responder, Router};
 
 /// Requests accumulate while this many batches to their recipient are unanswered.
@@ -56,9 +60,11 @@ macro_rules! define_relayed_requests {
             router.set_relay(Relay {
                 router: cluster_router.clone(),
                 queues: Mutex::default(),
+                leader_watches: LeaderWatches::default(),
                 single_requests: Arc::new(Semaphore::new(MAX_SINGLE_REQUEST_COUNT)),
             });
             router.add_relay_route::<GetStorageStatus>();
+            router.set_relay_route(Relay::forward_leader_watch);
             $(router.add_relay_route::<$request>();)*
         }
     };
@@ -80,20 +86,43 @@ type Forwarding = BoxFuture<'static, ()>;
 pub(crate) struct Relay {
     router: ClusterRouter,
     queues: Mutex<BTreeMap<NodeId, (mpsc::Sender<Forwarding>, Task)>>,
+    leader_watches: LeaderWatches,
     single_requests: Arc<Semaphore>,
 }
 
 impl Relay {
+    fn get_endpoint(&self, recipient: NodeId) -> Result<Endpoint, RpcError> {
+        let endpoint = self.router.get_map().get_endpoint(recipient);
+        endpoint
+            .ok_or_else(|| RpcError::Refused(format!("the relay does not know node {recipient}")))
+    }
+
+    fn forward_leader_watch(
+        &self,
+        recipient: NodeId,
+        request: WaitForLeader,
+        responder: Responder<WaitForLeader>,
+    ) {
+        match self.get_endpoint(recipient) {
+            Ok(endpoint) => self.leader_watches.forward_request(
+                self.router.pool(),
+                &endpoint,
+                request,
+                responder,
+            ),
+            Err(error) => responder.respond(Err(error)),
+        }
+    }
+
     pub(crate) fn forward_request<R: Request>(
         &self,
         recipient: NodeId,
         request: R,
         responder: Responder<R>,
     ) {
-        let map = self.router.get_map();
-        let Some(endpoint) = map.get_endpoint(recipient) else {
-            let message = format!("the relay does not know node {recipient}");
-            return responder.respond(Err(RpcError::Refused(message)));
+        let endpoint = match self.get_endpoint(recipient) {
+            Ok(endpoint) => endpoint,
+            Err(error) => return responder.respond(Err(error)),
         };
         let pool = self.router.pool().clone();
         if !BATCHED_METHODS.contains(&R::METHOD) {
@@ -110,6 +139,7 @@ impl Relay {
         }
         let mut queues = self.queues.lock();
         if !queues.contains_key(&recipient) {
+            let map = self.router.get_map();
             queues.retain(|node, _| map.nodes.contains_key(node));
             let (sender, receiver) = mpsc::channel(MAX_QUEUED_REQUEST_COUNT);
             queues.insert(recipient, (sender, pool.environment().spawn(forward_batches(receiver))));

@@ -4,7 +4,7 @@ use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use piecelog_proto::access::{AccessRule, find_access_rule, has_access_rule};
-use piecelog_proto::{Error, Request, Role, RpcError, format_error};
+use piecelog_proto::{Error, NodeId, Request, Role, RpcError, format_error};
 use piecelog_runtime::Environment;
 use rustc_hash::FxHashMap;
 
@@ -164,11 +164,20 @@ impl Router {
 
     /// Lets the relay, if there is one, forward requests of type `R` to other nodes.
     pub(crate) fn add_relay_route<R: Request>(&mut self) {
+        if !self.relay_routes.contains_key(&R::METHOD) {
+            self.set_relay_route::<R>(Relay::forward_request);
+        }
+    }
+
+    pub(crate) fn set_relay_route<R: Request>(
+        &mut self,
+        forward: fn(&Relay, NodeId, R, Responder<R>),
+    ) {
         let relay = self.relay.clone();
         let route = Route::new(move |request: R, frame, channel| {
             let recipient = frame.header.recipient.expect("a relayed frame names its recipient");
             let relay = relay.get().expect("only a router with a relay accepts relayed frames");
-            relay.forward_request(recipient, request, Responder::new(channel, None));
+            forward(relay, recipient, request, Responder::new(channel, None));
         });
         self.relay_routes.insert(R::METHOD, route);
     }

@@ -6,6 +6,7 @@
 
 mod disk_faults;
 mod leader;
+mod leader_watches;
 mod load_reports;
 mod recovery;
 
@@ -36,6 +37,7 @@ use tokio::sync::watch;
 use tokio::time::timeout;
 
 use self::leader::LeaderDuties;
+use self::leader_watches::LeaderWatches;
 use crate::formation::Formation;
 use crate::peer_router::create_cluster_router;
 use crate::{NodeConfig, NodeError, NodeOptions};
@@ -56,6 +58,7 @@ pub(crate) struct ReplicaManager {
     root_service: Arc<RootService>,
     pub(crate) log_service: Arc<LogService>,
     log_replicas: Mutex<BTreeMap<GroupId, Replica<LogMachine>>>,
+    leader_watches: Arc<LeaderWatches>,
     /// The empty replicas that a recovery needs in the founding state, each with its voters.
     groups_to_refound: Mutex<BTreeMap<GroupId, Vec<NodeId>>>,
     /// The latest map version whose assignments are in effect.
@@ -115,6 +118,7 @@ impl ReplicaManager {
             witness,
             raft_router,
             log_replicas: Mutex::default(),
+            leader_watches: Arc::new(LeaderWatches { node, groups: Mutex::default() }),
             groups_to_refound: Mutex::default(),
             reconciled_version: watch::Sender::default(),
             is_stopping: watch::Sender::default(),
@@ -126,6 +130,7 @@ impl ReplicaManager {
         self.witness.register_methods(router);
         self.root_service.register(router);
         self.log_service.register(router);
+        router.add_async_handler(&self.leader_watches, LeaderWatches::wait_for_leader);
         router.add_async_handler(self, Self::wait_for_replicas);
         router.add_async_handler(self, Self::recover_groups);
     }
@@ -292,6 +297,7 @@ impl ReplicaManager {
         &self,
         replica: Replica<S>,
     ) -> impl Future<Output = ()> + use<S> {
+        self.leader_watches.groups.lock().insert(replica.get_group(), replica.watch_leadership());
         let duties = LeaderDuties {
             context: self.context.clone(),
             replica,
@@ -328,6 +334,7 @@ impl ReplicaManager {
     }
 
     async fn remove_replica(&self, replicas: &mut OpenReplicas, group: GroupId) -> io::Result<()> {
+        self.leader_watches.groups.lock().remove(&group);
         tracing::info!(%group, "removing a replica");
         replicas.remove(&group);
         self.log_replicas.lock().remove(&group);

@@ -3,6 +3,7 @@
 use std::any::Any;
 
 use super::GetUploadCapability;
+use crate::consensus::WaitForLeader;
 use crate::gateway::{AddTimedPin, HasTimedPin};
 use crate::log::delegations::{
     AcquireDelegation, RecallDelegation, ReleaseDelegation, RenewDelegations,
@@ -67,7 +68,7 @@ macro_rules! define_access_rules {
 }
 
 define_access_rules! {
-    GetMapUpdate, GetStorageStatus, GetAppliedIndex, GetResultCount => |_| Permitted;
+    GetMapUpdate, GetStorageStatus, GetAppliedIndex, GetResultCount, WaitForLeader => |_| Permitted;
     OpenLease, RenewLease, CloseLease, GetUploadCapability, InheritLocks => |_| Permitted;
     OpenCache, PollCache, CloseCache, RenewDelegations, ReleaseDelegation => |_| Permitted;
     GetRenameRevision => |_| Permitted;

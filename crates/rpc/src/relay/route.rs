@@ -86,8 +86,8 @@ impl RelayRoute {
     }
 
     /// Counts one wait that ended without an answer, and returns whether to keep the route.
-    pub(crate) fn record_wait(&mut self, router: &ClusterRouter, has_open_attempt: bool) -> bool {
-        self.silent_probe_count += u32::from(has_open_attempt);
+    pub(crate) fn record_wait(&mut self, router: &ClusterRouter, is_answer_due: bool) -> bool {
+        self.silent_probe_count += u32::from(is_answer_due);
         self.silent_probe_count < self.max_silent_probe_count
             && router.pool().get_failure(&self.address).is_none()
             && Instant::now() < self.end_time.min(self.selection_time + MAX_DURATION_PER_RELAY)

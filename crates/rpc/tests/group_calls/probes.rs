@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use piecelog_proto::cluster::ClusterMap;
+use piecelog_proto::consensus::{LEADER_WATCH_TIMEOUT, WaitForLeader};
 use piecelog_proto::log::OpenLease;
 use piecelog_proto::*;
 use piecelog_rpc::*;
@@ -27,6 +28,8 @@ struct GroupState {
     leader_requests: Vec<bool>,
     /// The requests that passed through no relay.
     direct_request_count: usize,
+    watch_count: usize,
+    is_overloaded: bool,
 }
 
 /// The members of the group have the first node IDs, and all nodes are relays.
@@ -49,8 +52,23 @@ async fn open_lease(group: Arc<Mutex<GroupState>>, node: NodeId, responder: Resp
         return responder.respond(Err(RpcError::NotLeader { leader }));
     }
     group.lock().leader_requests.push(responder.peer().endpoint.is_some());
+    if group.lock().is_overloaded {
+        return responder.respond(Err(RpcError::Overloaded));
+    }
     sleep(response_delay).await;
     responder.respond(Ok(LeaseId(1)));
+}
+
+async fn wait_for_leader(
+    group: Arc<Mutex<GroupState>>,
+    request: WaitForLeader,
+) -> Result<Option<NodeId>, RpcError> {
+    group.lock().watch_count += 1;
+    let deadline = Instant::now() + LEADER_WATCH_TIMEOUT;
+    while !request.known.is_news(group.lock().leader) && Instant::now() < deadline {
+        sleep(Duration::from_millis(1)).await;
+    }
+    Ok(group.lock().leader)
 }
 
 /// Runs `scenario` once the client has found the leader, which is node 0.
@@ -71,6 +89,7 @@ fn run_cluster(node_count: usize, scenario: impl AsyncFnOnce(&Cluster)) {
             router.add_handler(&group, move |group, _: OpenLease, _, responder| {
                 process.spawn(open_lease(group.clone(), node, responder)).detach();
             });
+            router.add_async_handler(&group, wait_for_leader);
             let (server, mut info, router) =
                 start_relay(&environment, &address, node, router).await;
             info.roles.log = index < MEMBER_COUNT;
@@ -252,7 +271,6 @@ fn a_call_keeps_using_relays_during_a_long_election() {
 }
 
 #[test]
-#[should_panic(expected = "requests during one election")]
 fn an_election_does_not_multiply_the_requests_of_waiting_calls() {
     run_cluster(MEMBER_COUNT, async |cluster| {
         const CALL_COUNT: usize = 20;
@@ -268,5 +286,62 @@ fn an_election_does_not_multiply_the_requests_of_waiting_calls() {
             request_count <= 2 * MEMBER_COUNT * CALL_COUNT,
             "{CALL_COUNT} calls sent {request_count} requests during one election"
         );
+    });
+}
+
+/// Returns how long the calls take after `outage`, and how many requests the members receive.
+async fn measure_outage(
+    cluster: &Cluster,
+    call_count: usize,
+    outage: Duration,
+) -> (Duration, usize) {
+    let start_time = Instant::now();
+    let end_outage = async {
+        sleep(outage).await;
+        let mut group = cluster.group.lock();
+        (group.leader, group.is_overloaded) = (group.leader.or(Some(get_node_id(1))), false);
+    };
+    let calls = futures::future::join_all((0..call_count).map(|_| cluster.measure_call()));
+    tokio::join!(calls, end_outage);
+    let group = cluster.group.lock();
+    let count = group.follower_request_count + group.watch_count + group.leader_requests.len();
+    (start_time.elapsed() - outage, count)
+}
+
+#[test]
+fn a_single_call_waits_for_an_election_without_polling() {
+    run_cluster(MEMBER_COUNT, async |cluster| {
+        cluster.group.lock().leader = None;
+        let (delay, request_count) = measure_outage(cluster, 1, Duration::from_millis(400)).await;
+        assert!(delay < Duration::from_millis(20), "{delay:?}");
+        assert!(request_count <= 2 * MEMBER_COUNT + 2, "{request_count}");
+    });
+}
+
+#[test]
+fn the_requests_of_a_long_outage_do_not_grow_with_the_backlog() {
+    const CALL_COUNT: usize = 200;
+    for is_overloaded in [false, true] {
+        let mut request_counts = Vec::new();
+        for seconds in [10, 20] {
+            run_cluster(MEMBER_COUNT, async |cluster| {
+                cluster.group.lock().is_overloaded = is_overloaded;
+                cluster.group.lock().leader.take_if(|_| !is_overloaded);
+                let (delay, request_count) =
+                    measure_outage(cluster, CALL_COUNT, Duration::from_secs(seconds)).await;
+                assert!(delay < Duration::from_millis(1100), "{delay:?}");
+                request_counts.push(request_count);
+            });
+        }
+        assert!(request_counts[1] < request_counts[0] + CALL_COUNT, "{request_counts:?}");
+    }
+}
+
+#[test]
+fn a_relay_merges_the_watches_of_its_calls() {
+    run_cluster(MIN_RELAY_NODE_COUNT, async |cluster| {
+        cluster.group.lock().leader = None;
+        measure_outage(cluster, 100, Duration::from_millis(400)).await;
+        assert_eq!(cluster.group.lock().watch_count, MEMBER_COUNT);
     });
 }
