@@ -17,6 +17,10 @@ const LATENCY_FACTOR: u32 = 3;
 /// Requests from this size on have their own average latency, and uploads their own window.
 pub(crate) const LARGE_TRANSFER_BYTES: usize = 256 << 10;
 
+/// Until a client has completed a large upload, one is slow only below this many bytes per second.
+/// The clients of a starting job would otherwise all hedge their first pieces.
+const MIN_FIRST_UPLOAD_RATE: f64 = (1 << 20) as f64;
+
 /// The longest interval between two expiries of a [`HedgeTimer`].
 const MAX_TIMER_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -66,7 +70,7 @@ impl HedgeTimer {
 /// Allows hedges for 1% of a client's recent uploads, and for one more every 10 s. Nothing is
 /// refunded, and little can be saved, because thousands of clients meet the same stall at once.
 #[derive(Debug)]
-pub(crate) struct UploadBudget {
+struct UploadBudget {
     /// Decays or grows exponentially toward `IDLE_HEDGE_COUNT`.
     hedge_count: f64,
     update_time: Instant,
@@ -86,7 +90,7 @@ impl UploadBudget {
     }
 
     /// Charges one hedge to the budget, and returns whether the budget allowed it.
-    pub(crate) fn try_charge_hedge(&mut self) -> bool {
+    fn try_charge_hedge(&mut self) -> bool {
         self.add_hedges(0.0);
         let is_allowed = self.hedge_count >= 1.0;
         self.hedge_count -= f64::from(is_allowed);
@@ -98,7 +102,7 @@ impl UploadBudget {
 pub(crate) struct HedgePolicy {
     min_delay: Duration,
     latencies: [AverageLatency; 4],
-    pub(crate) upload_budget: UploadBudget,
+    upload_budget: UploadBudget,
     fetch_budget: u32,
     /// The size of the fetches that were sent as hedges and are unanswered.
     pub(crate) hedged_fetch_bytes: usize,
@@ -134,6 +138,14 @@ impl HedgePolicy {
             Transfer::Fetch { .. } => self.fetch_budget = MAX_BUDGET.min(self.fetch_budget + 1),
         }
         is_timely
+    }
+
+    /// Charges the hedge of an upload of `age` to the budget, and returns whether it is allowed.
+    pub(crate) fn try_charge_upload_hedge(&mut self, byte_count: usize, age: Duration) -> bool {
+        let latency = self.latencies[Transfer::Upload { byte_count }.get_class_index()].0;
+        let is_first_large_upload = latency.is_zero() && byte_count >= LARGE_TRANSFER_BYTES;
+        (!is_first_large_upload || age.as_secs_f64() * MIN_FIRST_UPLOAD_RATE >= byte_count as f64)
+            && self.upload_budget.try_charge_hedge()
     }
 
     pub(crate) fn refund_fetch_hedge(&mut self) {
@@ -178,6 +190,15 @@ mod tests {
     #[test]
     fn winning_hedges_are_not_limited() {
         assert_eq!(count_hedges(10_000, true), 10_000);
+    }
+
+    #[test]
+    fn the_first_large_upload_is_hedged_late() {
+        let (mut policy, byte_count) = (HedgePolicy::new(LATENCY), 4 << 20);
+        assert!(!policy.try_charge_upload_hedge(byte_count, Duration::from_secs(3)));
+        assert!(policy.try_charge_upload_hedge(byte_count, Duration::from_secs(4)));
+        policy.record_success(Transfer::Upload { byte_count }, LATENCY);
+        assert!(policy.try_charge_upload_hedge(byte_count, LATENCY * LATENCY_FACTOR));
     }
 
     #[tokio::test(start_paused = true)]

@@ -310,7 +310,9 @@ impl Upload<'_> {
         }
         let group = self.find_better_group(&map, &excluded_nodes).or_else(|| {
             let group = self.choose_group(&map, &excluded_nodes, false)?;
-            self.session.hedge_policy.lock().upload_budget.try_charge_hedge().then_some(group)
+            let age = self.attempts[0].start_time.elapsed();
+            let mut policy = self.session.hedge_policy.lock();
+            policy.try_charge_upload_hedge(self.data.len(), age).then_some(group)
         });
         if let Some(group) = group {
             self.start_attempt(&map, group);
