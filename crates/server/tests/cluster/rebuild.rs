@@ -80,6 +80,12 @@ fn is_settled(map: &ClusterMap, lost_node: NodeId) -> bool {
         && map.storage_groups.values().all(|group| group.previous.is_empty())
 }
 
+/// Returns how long one node takes for `byte_count` bytes of shards, each of which costs 8 KiB more.
+fn compute_repair_duration(byte_count: u64) -> Duration {
+    let shard_count = byte_count / (PIECE_BYTES as u64 / 4);
+    Duration::from_secs_f64((byte_count + shard_count * (8 << 10)) as f64 / REPAIR_RATE.0 as f64)
+}
+
 async fn lose_nodes(cluster: &mut TestCluster, client: &Client, indexes: &[usize]) -> Vec<NodeId> {
     let nodes = Vec::from_iter(indexes.iter().map(|&index| cluster.get_node_id(index)));
     for &index in indexes {
@@ -124,7 +130,8 @@ fn the_data_of_a_wiped_node_is_copied_once() {
         let lost_bytes = fetch_piece_bytes(client, node).await;
         cluster.wipe_node(FIRST_STORAGE_INDEX);
         cluster.start_nodes([FIRST_STORAGE_INDEX]).await;
-        cluster.wait_for_map(|map| is_settled(map, node)).await;
+        sleep(compute_repair_duration(lost_bytes) + Duration::from_secs(5)).await;
+        assert!(is_settled(&cluster.get_map(), node), "{:?}", cluster.get_map());
         sleep(Duration::from_secs(30)).await;
         let mut byte_counts = fetch_repair_bytes(cluster, client).await;
         byte_counts.retain(|&byte_count| byte_count > 0);
@@ -136,6 +143,10 @@ fn the_data_of_a_wiped_node_is_copied_once() {
 fn groups_that_have_lost_two_members_are_rebuilt_first() {
     run_with_data(12, async |cluster, client| {
         let old_map = cluster.get_map();
+        let mut lost_bytes = 0;
+        for index in [FIRST_STORAGE_INDEX, FIRST_STORAGE_INDEX + 1] {
+            lost_bytes += fetch_piece_bytes(client, cluster.get_node_id(index)).await;
+        }
         let nodes =
             lose_nodes(cluster, client, &[FIRST_STORAGE_INDEX, FIRST_STORAGE_INDEX + 1]).await;
         let measure_duration = async |lost_count| {
@@ -149,7 +160,10 @@ fn groups_that_have_lost_two_members_are_rebuilt_first() {
                 let mut holders = ids.iter().flat_map(|id| map.storage_groups[id].list_holders());
                 holders.all(|holder| !nodes.contains(&holder))
             };
-            cluster.wait_for_map(is_rebuilt).await;
+            while !is_rebuilt(&cluster.get_map()) {
+                assert!(start_time.elapsed() < compute_repair_duration(lost_bytes) * 3 / 4);
+                sleep(Duration::from_millis(100)).await;
+            }
             start_time.elapsed()
         };
         let (two_lost, one_lost) = tokio::join!(measure_duration(2), measure_duration(1));
