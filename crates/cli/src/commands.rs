@@ -14,6 +14,7 @@ mod pin;
 mod rotate_ca;
 mod settings;
 mod status;
+mod sync;
 mod tag;
 mod token;
 mod trees;
@@ -48,6 +49,8 @@ pub enum Command {
     Client(ClientCommand),
     /// Wait until a version or tag exists, and print the version
     Wait(wait::WaitCommand),
+    /// Copy a tree with its tags between stores, local directories and S3
+    Sync(sync::SyncCommand),
     /// Mount the store on a directory, until SIGTERM
     Mount(mount::MountCommand),
     /// Deny the reads of a mount after its exit; `mount` starts it
@@ -146,6 +149,7 @@ impl Command {
             Self::Mount(command) => command.run(options),
             Self::Holder(command) => command.run(),
             Self::Wait(command) => command.run(options),
+            Self::Sync(command) => command.run(options),
             Self::Gateway(command) => command.run(options),
             Self::Bench(arguments) => verification::run_benchmark(arguments, options),
             Self::Check(command) => command.run(options),

@@ -87,7 +87,7 @@ fn build_acceptor(
 ) -> Result<TlsAcceptor> {
     let config =
         ServerConfig::builder_with_provider(rustls::crypto::ring::default_provider().into())
-            .with_safe_default_protocol_versions()?
+            .with_protocol_versions(&[&rustls::version::TLS13])?
             .with_no_client_auth()
             .with_single_cert(chain, key)?;
     Ok(Arc::new(config).into())

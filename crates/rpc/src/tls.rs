@@ -54,7 +54,7 @@ impl TlsConnector {
                 .map_err(|error| describe_invalid_key("ca_certificate", error))?;
         }
         let mut config = ClientConfig::builder_with_provider(build_provider())
-            .with_safe_default_protocol_versions()
+            .with_protocol_versions(&[&rustls::version::TLS13])
             .expect("the provider supports TLS 1.3")
             .with_root_certificates(roots)
             .with_no_client_auth();
@@ -86,7 +86,7 @@ impl TlsAcceptor {
         let key = PrivateKeyDer::from_pem_slice(certificate.private_key.as_str().as_bytes())
             .map_err(|_| describe_invalid_key("private_key", "it contains no PEM private key"))?;
         let mut config = ServerConfig::builder_with_provider(build_provider())
-            .with_safe_default_protocol_versions()
+            .with_protocol_versions(&[&rustls::version::TLS13])
             .expect("the provider supports TLS 1.3")
             .with_no_client_auth()
             .with_single_cert(parse_certificates("certificate", &certificate.certificate)?, key)

@@ -1,0 +1,99 @@
+//! An archive: one manifest, and the immutable objects to which it refers. `README.md` has the format.
+
+mod bucket;
+mod collection;
+mod content;
+mod directory_bucket;
+mod manifest;
+mod merge;
+mod s3_bucket;
+mod update;
+mod writer;
+
+use std::cell::RefCell;
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use async_trait::async_trait;
+
+use self::bucket::Bucket;
+pub use self::collection::CollectionSchedule;
+use self::content::ArchiveContent;
+pub use self::directory_bucket::DirectoryBucket;
+use self::manifest::Manifest;
+pub use self::s3_bucket::{S3Bucket, S3Options};
+pub use self::update::ArchiveUpdate;
+use crate::content::{Content, Source, Target};
+use crate::pass::Pass;
+use crate::tree::{Identity, Tree};
+
+/// The state of an archive at one instant.
+#[derive(Clone)]
+pub struct Archive {
+    bucket: Arc<dyn Bucket>,
+    manifest: Arc<Manifest>,
+}
+
+impl Archive {
+    /// Returns `None` if no pass has published a tree.
+    pub async fn load(bucket: Arc<dyn Bucket>) -> Result<Option<Self>> {
+        let manifest =
+            Manifest::load(&bucket).await?.filter(|(manifest, _)| manifest.is_published());
+        Ok(manifest.map(|(manifest, _)| Self { bucket, manifest: manifest.into() }))
+    }
+
+    pub fn get_tree(&self) -> &Tree {
+        &self.manifest.tree
+    }
+
+    pub fn has_content(&self, identity: Identity, version: u64) -> bool {
+        self.manifest.get_content(identity, version).is_some()
+    }
+
+    pub async fn open_content(&self, identity: Identity, version: u64) -> Result<Arc<dyn Content>> {
+        let record = self.manifest.get_content(identity, version);
+        let record = record.with_context(|| format!("the archive lacks version {version}"))?;
+        let versions = self.manifest.contents[&identity].clone();
+        Ok(Arc::new(ArchiveContent::open(&self.bucket, record, versions).await?))
+    }
+}
+
+/// An archive that has every version itself, as a source or a target.
+pub struct CompleteArchive {
+    bucket: Arc<dyn Bucket>,
+    scanned: RefCell<Option<Archive>>,
+    collection: CollectionSchedule,
+}
+
+impl CompleteArchive {
+    pub fn new(bucket: Arc<dyn Bucket>) -> Self {
+        Self { bucket, scanned: RefCell::default(), collection: CollectionSchedule::default() }
+    }
+
+    fn get_scanned(&self) -> Result<Archive> {
+        self.scanned.borrow().clone().context("the source has not been scanned")
+    }
+}
+
+#[async_trait(?Send)]
+impl Source for CompleteArchive {
+    async fn scan_tree(&self, _: &Pass) -> Result<Tree> {
+        let archive = Archive::load(self.bucket.clone()).await?;
+        let archive = archive.context("it has no archive that `piecelog sync` has completed")?;
+        self.scanned.replace(Some(archive.clone()));
+        Ok(archive.get_tree().clone())
+    }
+
+    async fn open_content(&self, identity: Identity, version: u64) -> Result<Arc<dyn Content>> {
+        self.get_scanned()?.open_content(identity, version).await
+    }
+}
+
+#[async_trait(?Send)]
+impl Target for CompleteArchive {
+    async fn apply_tree(&self, pass: &Pass, source: &dyn Source, tree: &Tree) -> Result<()> {
+        let update = ArchiveUpdate::begin(pass, self.bucket.clone(), true).await?;
+        update.copy_contents(source, tree).await;
+        update.publish_tree(tree, &Default::default(), &self.collection).await
+    }
+}

@@ -1,0 +1,140 @@
+//! The manifest of an archive, and the index of each version of a file.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, bail, ensure};
+use piecelog_proto::limits::MAX_FILE_BYTES;
+use serde::{Deserialize, Serialize};
+use twox_hash::XxHash3_64;
+
+use super::bucket::{Bucket, ManifestTag, ObjectReference};
+use crate::content::{BLOCK_BYTES, run_blocking};
+use crate::tree::{Identity, Tree};
+
+const MAGIC: &str = "piecelog-archive";
+const FORMAT_VERSION: u32 = 1;
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Manifest {
+    /// The name of the source. A pass from another one is refused.
+    pub source: String,
+    /// Increases with each pass that changes the archive.
+    pub generation: u64,
+    /// The nonce of that pass, which makes the manifests of concurrent passes differ.
+    pub nonce: u64,
+    /// Empty until the first pass ends.
+    pub tree: Tree,
+    /// It also has what an interrupted pass has copied.
+    pub contents: BTreeMap<Identity, Versions>,
+}
+
+pub type Versions = Arc<BTreeMap<u64, ContentRecord>>;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ContentRecord {
+    pub size: u64,
+    /// Whether this is only the first `size` bytes of the version.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_partial: bool,
+    pub index: IndexLocation,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum IndexLocation {
+    Inline(Index),
+    Object(ObjectReference),
+}
+
+/// The layers of each block that has data, by block number. A later layer overwrites an earlier one.
+pub type Index = BTreeMap<u64, Vec<Layer>>;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Layer {
+    /// Has the bytes of `ranges`, concatenated.
+    pub object: ObjectReference,
+    /// Ascending and disjoint offsets in the file.
+    pub ranges: Vec<Range<u64>>,
+}
+
+impl Manifest {
+    pub async fn load(bucket: &Arc<dyn Bucket>) -> Result<Option<(Self, ManifestTag)>> {
+        let bucket = bucket.clone();
+        run_blocking(move || {
+            let manifest = bucket.read_manifest().context("cannot read the manifest")?;
+            let decode = |(content, tag): (bytes::Bytes, _)| Ok((Self::decode(&content)?, tag));
+            manifest
+                .map(decode)
+                .transpose()
+                .map_err(|error: anyhow::Error| error.context("the manifest is invalid"))
+        })
+        .await
+    }
+
+    pub fn encode(&self) -> Result<Vec<u8>> {
+        let body = serde_json::to_vec(self)?;
+        let header = format!("{MAGIC} {FORMAT_VERSION} {:016x}\n", XxHash3_64::oneshot(&body));
+        Ok([header.into_bytes(), body].concat())
+    }
+
+    fn decode(content: &[u8]) -> Result<Self> {
+        let (header, body) = str::from_utf8(content)?.split_once('\n').unwrap_or_default();
+        let [MAGIC, version, hash] = header.split(' ').collect::<Vec<_>>()[..] else {
+            bail!("it does not start with {MAGIC:?}");
+        };
+        ensure!(
+            version.parse() == Ok(FORMAT_VERSION),
+            "its format version is {version:?}, but this program supports only {FORMAT_VERSION}"
+        );
+        ensure!(
+            u64::from_str_radix(hash, 16) == Ok(XxHash3_64::oneshot(body.as_bytes())),
+            "its checksum differs"
+        );
+        let manifest: Self = serde_json::from_str(body)?;
+        if manifest.is_published() {
+            manifest.tree.validate()?;
+        }
+        Ok(manifest)
+    }
+
+    pub fn is_published(&self) -> bool {
+        !self.tree.entries.is_empty()
+    }
+
+    /// Returns a complete version.
+    pub fn get_content(&self, identity: Identity, version: u64) -> Option<&ContentRecord> {
+        self.contents.get(&identity)?.get(&version).filter(|record| !record.is_partial)
+    }
+}
+
+impl ContentRecord {
+    pub async fn load_index(&self, bucket: &Arc<dyn Bucket>) -> Result<Index> {
+        let index = match &self.index {
+            IndexLocation::Inline(index) => index.clone(),
+            IndexLocation::Object(object) => object.read_json(bucket).await?,
+        };
+        ensure!(self.size <= MAX_FILE_BYTES, "size {} exceeds {MAX_FILE_BYTES}", self.size);
+        for (&number, layers) in &index {
+            let block_start = number.saturating_mul(BLOCK_BYTES);
+            let block_end = self.size.min(block_start.saturating_add(BLOCK_BYTES));
+            for layer in layers {
+                let offsets = layer.ranges.iter().flat_map(|range| [range.start, range.end]);
+                ensure!(
+                    [block_start].into_iter().chain(offsets).chain([block_end]).is_sorted()
+                        && !layer.ranges.iter().any(Range::is_empty),
+                    "the ranges of object {} are not ascending within block {number}",
+                    layer.object.name
+                );
+            }
+        }
+        Ok(index)
+    }
+}
+
+impl Layer {
+    pub fn count_bytes(&self) -> u64 {
+        self.ranges.iter().map(|range| range.end - range.start).sum()
+    }
+}

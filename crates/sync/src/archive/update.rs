@@ -1,0 +1,241 @@
+//! One pass that writes to an archive: it adds the missing versions, and then publishes the tree.
+
+use std::cell::{Cell, RefCell};
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use async_trait::async_trait;
+use futures::{StreamExt, stream};
+use tokio::sync::Mutex;
+
+use super::bucket::{Bucket, ManifestTag, ObjectName};
+use super::collection::CollectionSchedule;
+use super::content::ArchiveContent;
+use super::manifest::{ContentRecord, Manifest};
+use super::merge::merge_trees;
+use super::writer::ArchiveWriter;
+use crate::content::{Content, Source, run_blocking};
+use crate::pass::{MAX_CONCURRENT_INODES, Pass};
+use crate::transfer::{Base, Plan, run_transfer};
+use crate::tree::{FileState, Identity, Kind, Tree};
+
+/// The manifest is saved during a pass at most this often, and for at most a tenth of the time.
+const MIN_SAVE_INTERVAL: Duration = Duration::from_secs(1);
+
+pub struct ArchiveUpdate<'a> {
+    pass: &'a Pass,
+    pub(super) bucket: Arc<dyn Bucket>,
+    /// Without this, the archive has only tagged versions.
+    stores_latest_versions: bool,
+    manifest: RefCell<Manifest>,
+    /// Of the stored manifest.
+    manifest_tag: Mutex<Option<ManifestTag>>,
+    is_changed: Cell<bool>,
+    object_count: Cell<u64>,
+    next_save_time: Cell<Instant>,
+}
+
+impl<'a> ArchiveUpdate<'a> {
+    pub async fn begin(
+        pass: &'a Pass,
+        bucket: Arc<dyn Bucket>,
+        stores_latest_versions: bool,
+    ) -> Result<Self> {
+        let (manifest, tag) = Manifest::load(&bucket).await?.unzip();
+        let mut manifest = manifest.unwrap_or_default();
+        ensure!(
+            tag.is_none() || manifest.source == pass.source_name || pass.options.overwrite,
+            "it is the copy of another source, {:?}; use --overwrite to continue it from this one",
+            manifest.source
+        );
+        let is_changed = Cell::new(manifest.source != pass.source_name);
+        manifest.generation =
+            manifest.generation.checked_add(1).context("the generation overflows")?;
+        (manifest.source, manifest.nonce) = (pass.source_name.clone(), pass.nonce);
+        Ok(Self {
+            pass,
+            bucket,
+            stores_latest_versions,
+            manifest: manifest.into(),
+            manifest_tag: tag.into(),
+            is_changed,
+            object_count: Cell::new(0),
+            next_save_time: Instant::now().into(),
+        })
+    }
+
+    /// Adds the versions of `tree` that the archive lacks.
+    pub async fn copy_contents(&self, source: &dyn Source, tree: &Tree) {
+        let copy_file = async |(identity, paths): (Identity, Vec<&str>)| {
+            let versions = tree.nodes[&identity].get_file().map(|file| self.list_versions(file));
+            for version in versions.into_iter().flatten() {
+                if !self.has_content(identity, version) {
+                    let result = self.copy_content(source, identity, version).await;
+                    self.pass.check_result(paths[0], result);
+                }
+            }
+        };
+        stream::iter(tree.group_paths())
+            .for_each_concurrent(MAX_CONCURRENT_INODES, copy_file)
+            .await;
+    }
+
+    /// Returns a source that reads from this archive the versions that it has.
+    pub fn cache_source<'b>(&'b self, source: &'b dyn Source) -> impl Source + use<'a, 'b> {
+        CachedSource { update: self, source }
+    }
+
+    /// Replaces the manifest's tree with as much of `tree` as was copied. The `failed` inodes keep
+    /// their earlier state.
+    pub async fn publish_tree(
+        &self,
+        tree: &Tree,
+        failed: &BTreeSet<Identity>,
+        collection: &CollectionSchedule,
+    ) -> Result<()> {
+        let merged =
+            merge_trees(self.pass, &self.manifest.borrow().tree, self.select_copied(tree, failed));
+        merged.validate()?;
+        // What a failed pass has copied is the base of the next one.
+        let is_complete = !self.pass.has_failures();
+        {
+            let mut manifest = self.manifest.borrow_mut();
+            for (identity, versions) in &mut manifest.contents {
+                let file = merged.nodes.get(identity).and_then(|node| node.get_file());
+                let used = file.map(|file| self.list_versions(file)).unwrap_or_default();
+                let is_pending = !is_complete && tree.nodes.contains_key(identity);
+                let newest = versions.keys().next_back().copied().filter(|_| is_pending);
+                let is_kept = |version: &u64| used.contains(version) || Some(*version) == newest;
+                if !versions.keys().all(is_kept) {
+                    Arc::make_mut(versions).retain(|version, _| is_kept(version));
+                    self.is_changed.set(true);
+                }
+            }
+            manifest.contents.retain(|_, versions| !versions.is_empty());
+            if !self.is_changed.get() && manifest.tree == merged {
+                return Ok(());
+            }
+            manifest.tree = merged;
+        }
+        self.save_manifest().await?;
+        let manifest = self.manifest.take();
+        collection.collect_garbage(&self.bucket, &manifest).await
+    }
+
+    pub(super) fn allocate_object_name(&self) -> ObjectName {
+        let sequence = self.object_count.replace(self.object_count.get() + 1);
+        ObjectName {
+            generation: self.manifest.borrow().generation,
+            nonce: self.pass.nonce,
+            sequence,
+        }
+    }
+
+    pub(super) fn is_save_due(&self) -> bool {
+        Instant::now() >= self.next_save_time.get()
+    }
+
+    pub(super) async fn add_content(
+        &self,
+        identity: Identity,
+        version: u64,
+        record: ContentRecord,
+    ) -> Result<()> {
+        Arc::make_mut(self.manifest.borrow_mut().contents.entry(identity).or_default())
+            .insert(version, record);
+        self.is_changed.set(true);
+        if self.is_save_due() { self.save_manifest().await } else { Ok(()) }
+    }
+
+    fn list_versions(&self, file: &FileState) -> BTreeSet<u64> {
+        if self.stores_latest_versions { file.list_versions() } else { file.list_tagged_versions() }
+    }
+
+    fn has_content(&self, identity: Identity, version: u64) -> bool {
+        self.manifest.borrow().get_content(identity, version).is_some()
+    }
+
+    async fn copy_content(
+        &self,
+        source: &dyn Source,
+        identity: Identity,
+        version: u64,
+    ) -> Result<()> {
+        let content = source.open_content(identity, version).await?;
+        let versions = self.manifest.borrow().contents.get(&identity).cloned().unwrap_or_default();
+        let nearest = versions.range(..=version).next_back().or(versions.first_key_value());
+        let (mut base, mut index) = (None, None);
+        if let Some((&base_version, record)) = nearest {
+            let content = ArchiveContent::open(&self.bucket, record, Default::default()).await?;
+            index = Some(content.index.clone());
+            base = Some(Base { content: Arc::new(content), version: Some(base_version) });
+        }
+        drop(versions);
+        let (size, plan) = (content.get_size(), Plan::new(content, base).await?);
+        let index =
+            index.filter(|_| plan.base.is_some()).map_or_else(BTreeMap::new, Arc::unwrap_or_clone);
+        let writer = ArchiveWriter::new(self, identity, version, index);
+        run_transfer(self.pass, plan, &writer).await?;
+        writer.record_content(size, false).await
+    }
+
+    /// Returns `tree` without the tags and files whose versions are missing.
+    fn select_copied(&self, tree: &Tree, failed: &BTreeSet<Identity>) -> Tree {
+        let (mut tree, manifest) = (tree.clone(), self.manifest.borrow());
+        tree.nodes.retain(|&identity, node| {
+            let Kind::File(file) = &mut node.kind else { return !failed.contains(&identity) };
+            file.tags.retain(|_, tag| self.has_content(identity, tag.version));
+            if failed.contains(&identity)
+                || self.stores_latest_versions && !self.has_content(identity, file.version)
+            {
+                let Some(earlier) = manifest.tree.nodes.get(&identity) else { return false };
+                let Some(earlier_file) = earlier.get_file() else { return false };
+                (file.version, file.size) = (earlier_file.version, earlier_file.size);
+                node.attributes = earlier.attributes.clone();
+            }
+            true
+        });
+        tree.entries.retain(|_, identity| tree.nodes.contains_key(identity));
+        tree
+    }
+
+    async fn save_manifest(&self) -> Result<()> {
+        self.next_save_time.set(Instant::now() + MIN_SAVE_INTERVAL);
+        let mut tag = self.manifest_tag.lock().await;
+        let (start_time, content) = (Instant::now(), self.manifest.borrow().encode()?);
+        let (bucket, expected, verifies) =
+            (self.bucket.clone(), tag.clone(), self.pass.options.verify);
+        let replace_manifest = move || {
+            let tag = bucket.replace_manifest(&content, expected.as_deref())?;
+            ensure!(
+                !verifies || bucket.read_manifest()?.is_some_and(|(stored, _)| stored == content),
+                "verification failed: the target returns another manifest than was written"
+            );
+            Ok(tag)
+        };
+        *tag = Some(run_blocking(replace_manifest).await.context("cannot write the manifest")?);
+        self.next_save_time.set(Instant::now() + MIN_SAVE_INTERVAL.max(10 * start_time.elapsed()));
+        Ok(())
+    }
+}
+
+struct CachedSource<'a, 'b> {
+    update: &'b ArchiveUpdate<'a>,
+    source: &'b dyn Source,
+}
+
+#[async_trait(?Send)]
+impl Source for CachedSource<'_, '_> {
+    async fn scan_tree(&self, pass: &Pass) -> Result<Tree> {
+        self.source.scan_tree(pass).await
+    }
+
+    async fn open_content(&self, identity: Identity, version: u64) -> Result<Arc<dyn Content>> {
+        let record = self.update.manifest.borrow().get_content(identity, version).cloned();
+        let Some(record) = record else { return self.source.open_content(identity, version).await };
+        let versions = self.update.manifest.borrow().contents[&identity].clone();
+        Ok(Arc::new(ArchiveContent::open(&self.update.bucket, &record, versions).await?))
+    }
+}

@@ -1,0 +1,17 @@
+//! A local directory, as a source and as a target.
+//!
+//! The latest versions are ordinary files. The archive in the directory has the tagged versions,
+//! and the attributes that the files cannot or must not have.
+
+mod attributes;
+mod content;
+mod directory;
+mod journal;
+mod scan;
+mod source;
+mod target;
+mod writer;
+
+pub use self::directory::{Directory, skip_missing};
+pub use self::source::LocalSource;
+pub use self::target::LocalTarget;

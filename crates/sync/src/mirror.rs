@@ -1,0 +1,349 @@
+//! Makes a tree of inodes, in a store or a local directory, equal to that of the source.
+//!
+//! An inode is *owned* if a pass from the same source created it and nobody has written to it since.
+//! Without `overwrite`, only owned inodes are changed, replaced or removed. A new inode is complete
+//! and owned before a rename gives it its path.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use anyhow::{Result, bail, ensure};
+use async_trait::async_trait;
+use futures::{StreamExt, stream};
+
+use crate::content::Source;
+use crate::pass::{MAX_CONCURRENT_INODES, Pass};
+use crate::tree::{Identity, Node, Tree, list_ancestors, split_path};
+
+pub const OVERWRITE_HINT: &str = "use --overwrite to replace it";
+
+/// An entry of the target at the start of the pass.
+#[derive(Clone, Copy, Debug)]
+pub struct Entry {
+    /// Identifies the inode at the target.
+    pub inode: Identity,
+    pub is_directory: bool,
+    /// The inode of the source of which a pass has made this one a copy.
+    pub origin: Option<Identity>,
+    /// Whether someone else has written to the copy.
+    pub is_modified: bool,
+}
+
+impl Entry {
+    fn is_owned(&self) -> bool {
+        self.origin.is_some() && !self.is_modified
+    }
+}
+
+/// Where a new inode is built. Only this pass uses the path, so no other can publish the inode.
+#[derive(Clone, Copy)]
+pub struct Staging<'a> {
+    pub path: &'a str,
+    /// Whether the path has the incomplete inode of an earlier pass.
+    pub is_resumed: bool,
+}
+
+/// The operations of a target. They follow no symbolic link. Each that takes an [`Entry`] fails if
+/// the path has since been replaced or written.
+#[async_trait(?Send)]
+pub trait Mirror {
+    /// Returns the relative path to which a temporary name is appended.
+    fn get_temporary_prefix(&self) -> String;
+
+    async fn create_directory(&self, path: &str) -> Result<()>;
+
+    /// Makes the directory at `path` an owned copy of `node`.
+    async fn update_directory(&self, path: &str, identity: Identity, node: &Node) -> Result<()>;
+
+    /// Updates the `existing` copy of `node`, which is no directory, or else builds a new inode at
+    /// the staging path and returns true.
+    async fn update_inode(
+        &self,
+        source: &dyn Source,
+        (identity, node): (Identity, &Node),
+        existing: Option<(&str, &Entry)>,
+        staging: Staging<'_>,
+    ) -> Result<bool>;
+
+    async fn create_link(&self, path: &str, temporary_path: &str) -> Result<()>;
+
+    /// Renames `temporary_path` to `path`, which must have the entry `replaced`, or else none.
+    async fn rename_entry(
+        &self,
+        temporary_path: &str,
+        path: &str,
+        replaced: Option<&Entry>,
+    ) -> Result<()>;
+
+    /// Returns false, and removes nothing, for a directory that is not empty.
+    async fn remove_entry(&self, path: &str, entry: &Entry) -> Result<bool>;
+
+    /// Removes the entry at `temporary_path`, if there is one.
+    async fn remove_temporary_entry(&self, temporary_path: &str) -> Result<()>;
+}
+
+/// Changes the `entries` of `mirror` into those of `tree`. Returns the inodes that have failed.
+pub async fn update_mirror(
+    pass: &Pass,
+    source: &dyn Source,
+    tree: &Tree,
+    mirror: &dyn Mirror,
+    mut entries: BTreeMap<String, Entry>,
+) -> BTreeSet<Identity> {
+    let prefix = format!("{}{:016x}-", mirror.get_temporary_prefix(), pass.hash_source_name());
+    let is_temporary = |path: &String, _: &mut Entry| path.starts_with(&prefix);
+    let temporary_entries = entries.extract_if(.., is_temporary).collect();
+    let mut update = Update {
+        pass,
+        tree,
+        mirror,
+        prefix,
+        entries,
+        temporary_entries,
+        paths: tree.group_paths(),
+        copies: BTreeMap::new(),
+        failed: BTreeSet::new(),
+        blocked_paths: BTreeSet::new(),
+    };
+    update.find_copies().await;
+    update.remove_obsolete_entries(true).await;
+    let directories = update.create_directories().await;
+    update.update_inodes(source).await;
+    update.remove_obsolete_entries(false).await;
+    update.remove_temporary_entries().await;
+    update.update_directories(&directories).await;
+    update.failed
+}
+
+struct Update<'a> {
+    pass: &'a Pass,
+    tree: &'a Tree,
+    mirror: &'a dyn Mirror,
+    /// The start of each temporary path of this source.
+    prefix: String,
+    entries: BTreeMap<String, Entry>,
+    temporary_entries: BTreeMap<String, Entry>,
+    paths: BTreeMap<Identity, Vec<&'a str>>,
+    /// The existing copy of each inode that is no directory, with a path that no other one takes.
+    copies: BTreeMap<Identity, (String, Entry)>,
+    failed: BTreeSet<Identity>,
+    /// The directories that could not be created.
+    blocked_paths: BTreeSet<&'a str>,
+}
+
+impl<'a> Update<'a> {
+    fn get_temporary_path(&self, identity: Identity, purpose: &str) -> String {
+        format!("{}{identity}.{purpose}.{:016x}", self.prefix, self.pass.nonce)
+    }
+
+    /// Returns a path that [`Self::get_temporary_path`] has given to any pass.
+    fn find_temporary_path(&self, identity: Identity, purpose: &str) -> Option<&String> {
+        let prefix = format!("{}{identity}.{purpose}.", self.prefix);
+        let (path, _) = self.temporary_entries.range(prefix.clone()..).next()?;
+        path.starts_with(&prefix).then_some(path)
+    }
+
+    fn may_replace(&self, entry: &Entry) -> bool {
+        entry.is_owned() || self.pass.options.overwrite
+    }
+
+    fn is_blocked(&self, path: &str) -> bool {
+        list_ancestors(path).any(|ancestor| self.blocked_paths.contains(ancestor))
+    }
+
+    /// A copy that has none of its new paths gets a temporary link, since another may take its old ones.
+    async fn find_copies(&mut self) {
+        let mut moved = BTreeMap::new();
+        for (path, entry) in self.entries.iter().chain(&self.temporary_entries) {
+            let Some(identity) = entry.origin.filter(|_| !entry.is_directory) else { continue };
+            if self.tree.entries.get(path) == Some(&identity) {
+                self.copies.insert(identity, (path.clone(), *entry));
+            } else if Some(path) == self.find_temporary_path(identity, "moved") {
+                moved.insert(identity, (path, *entry));
+            } else if !path.starts_with(&self.prefix) {
+                moved.entry(identity).or_insert((path, *entry));
+            }
+        }
+        moved.retain(|identity, (_, entry)| {
+            self.paths.contains_key(identity)
+                && !self.copies.contains_key(identity)
+                && self.may_replace(entry)
+        });
+        let link_copy = async |(identity, (path, entry)): (Identity, (&String, Entry))| {
+            if path.starts_with(&self.prefix) {
+                return (identity, Some((path.clone(), entry)));
+            }
+            let link_path = self.get_temporary_path(identity, "moved");
+            let result = self.mirror.create_link(path, &link_path).await;
+            (identity, self.pass.check_result(path, result).map(|()| (link_path, entry)))
+        };
+        let links = stream::iter(moved).map(link_copy).buffer_unordered(MAX_CONCURRENT_INODES);
+        for (identity, copy) in links.collect::<Vec<_>>().await {
+            if let Some((link_path, entry)) = copy {
+                self.temporary_entries.insert(link_path.clone(), entry);
+                self.copies.insert(identity, (link_path, entry));
+            } else {
+                self.failed.insert(identity);
+            }
+        }
+    }
+
+    /// Returns whether `tree` has a directory at `path` and the target none, or the reverse, or
+    /// whether an ancestor is no directory in `tree`.
+    fn has_kind_conflict(&self, path: &str, entry: &Entry) -> bool {
+        let is_file = |path| self.tree.get_node(path).is_some_and(|node| !node.is_directory());
+        match self.tree.get_node(path) {
+            Some(node) => node.is_directory() != entry.is_directory,
+            None => list_ancestors(path).any(is_file),
+        }
+    }
+
+    /// Removes the former paths of inodes, and with `delete` the inodes that the source has lost.
+    async fn remove_obsolete_entries(&mut self, only_kind_conflicts: bool) {
+        let may_delete = self.pass.may_delete();
+        let is_obsolete = |(path, entry): &(&String, &Entry)| {
+            let has_conflict = self.has_kind_conflict(path, entry);
+            let is_moved = entry.origin.is_some_and(|origin| {
+                self.paths.contains_key(&origin) && !self.failed.contains(&origin)
+            });
+            let is_replaceable_file = self.pass.options.overwrite && !entry.is_directory;
+            match (has_conflict, self.tree.entries.contains_key(*path)) {
+                _ if has_conflict != only_kind_conflicts => false,
+                (true, true) if is_replaceable_file => true,
+                (false, true) => false,
+                _ => entry.is_owned() && (is_moved || may_delete),
+            }
+        };
+        let obsolete = self.entries.iter().filter(is_obsolete);
+        let (directories, others): (Vec<_>, Vec<_>) =
+            obsolete.partition(|(_, entry)| entry.is_directory);
+        let remove_entry = async |(path, entry): (&String, &Entry)| {
+            let result = self.mirror.remove_entry(path, entry).await;
+            self.pass.check_result(path, result)?.then(|| path.clone())
+        };
+        let others = stream::iter(others).map(remove_entry).buffer_unordered(MAX_CONCURRENT_INODES);
+        let directories = stream::iter(directories.into_iter().rev()).then(remove_entry);
+        for path in others.chain(directories).collect::<Vec<_>>().await.into_iter().flatten() {
+            self.entries.remove(&path);
+            self.pass.progress.update_counts(|counts| counts.removed_count += 1);
+        }
+    }
+
+    /// Returns the directories that take the attributes of the source: those that are new, owned or empty.
+    async fn create_directories(&mut self) -> Vec<&'a str> {
+        let parents =
+            BTreeSet::from_iter(self.entries.keys().skip(1).map(|path| split_path(path).0));
+        let mut directories = Vec::new();
+        for (path, identity) in &self.tree.entries {
+            let node = &self.tree.nodes[identity];
+            if !node.is_directory() || self.is_blocked(path) {
+                continue;
+            }
+            let result = async {
+                match self.entries.get(path) {
+                    Some(entry) if !entry.is_directory => bail!(
+                        "the target has a file instead of this directory; use --delete if sync \
+                         wrote it, and --overwrite otherwise"
+                    ),
+                    Some(entry) if entry.is_owned() => return Ok(true),
+                    Some(_) if parents.contains(path.as_str()) => return Ok(false),
+                    Some(_) => {}
+                    None => self.mirror.create_directory(path).await?,
+                }
+                self.mirror.update_directory(path, *identity, node).await.map(|()| true)
+            };
+            match self.pass.check_result(path, result.await) {
+                Some(is_owned) => directories.extend(is_owned.then_some(path.as_str())),
+                None => _ = self.blocked_paths.insert(path),
+            }
+        }
+        directories
+    }
+
+    async fn update_inodes(&mut self, source: &dyn Source) {
+        let mut identities = Vec::from_iter(self.paths.keys().copied().filter(|identity| {
+            !self.tree.nodes[identity].is_directory() && !self.failed.contains(identity)
+        }));
+        // Readers wait for tags.
+        identities.sort_by_key(|identity| !self.tree.nodes[identity].has_tags());
+        let update_inode = async |identity| {
+            let paths = &self.paths[&identity];
+            let is_updated = !paths.iter().any(|path| self.is_blocked(path))
+                && self
+                    .pass
+                    .check_result(paths[0], self.update_inode(source, identity).await)
+                    .is_some();
+            (!is_updated).then_some(identity)
+        };
+        let updates = stream::iter(identities).map(update_inode);
+        let failed: Vec<_> = updates.buffer_unordered(MAX_CONCURRENT_INODES).collect().await;
+        self.failed.extend(failed.into_iter().flatten());
+    }
+
+    async fn update_inode(&self, source: &dyn Source, identity: Identity) -> Result<()> {
+        let paths = &self.paths[&identity];
+        for entry in paths.iter().filter_map(|&path| self.entries.get(path)) {
+            ensure!(
+                !entry.is_directory,
+                "the target has a directory instead of this entry; --delete removes it if sync \
+                 wrote all that it contains"
+            );
+            ensure!(
+                self.may_replace(entry),
+                "the target has an entry that was not copied from this source, or that has changed \
+                 since; {OVERWRITE_HINT}"
+            );
+        }
+        let copy = self.copies.get(&identity).map(|(path, entry)| (path.as_str(), entry));
+        let (node, staging_path) =
+            (&self.tree.nodes[&identity], self.get_temporary_path(identity, "new"));
+        let earlier_path = self.find_temporary_path(identity, "new");
+        if let Some(earlier_path) = earlier_path {
+            self.mirror.rename_entry(earlier_path, &staging_path, None).await?;
+        }
+        let staging = Staging { path: &staging_path, is_resumed: earlier_path.is_some() };
+        let is_staged = self.mirror.update_inode(source, (identity, node), copy, staging).await?;
+        if staging.is_resumed && !is_staged {
+            self.mirror.remove_temporary_entry(&staging_path).await?;
+        }
+        let (linked_path, inode, other_paths) = match copy {
+            Some((path, entry)) if !is_staged => (path, Some(entry.inode), &paths[..]),
+            _ => {
+                self.mirror
+                    .rename_entry(&staging_path, paths[0], self.entries.get(paths[0]))
+                    .await?;
+                (paths[0], None, &paths[1..])
+            }
+        };
+        let link_path = self.get_temporary_path(identity, "link");
+        for &path in other_paths {
+            let replaced = self.entries.get(path);
+            if replaced.is_none_or(|entry| Some(entry.inode) != inode) {
+                self.mirror.create_link(linked_path, &link_path).await?;
+                self.mirror.rename_entry(&link_path, path, replaced).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Keeps the entries from which the copy of a failed inode can resume.
+    async fn remove_temporary_entries(&self) {
+        let remove_entry = async |path: &String| {
+            let identity = path[self.prefix.len()..].split('.').next().unwrap_or_default();
+            if !Identity::try_from(identity.to_owned()).is_ok_and(|id| self.failed.contains(&id)) {
+                self.pass.check_result(path, self.mirror.remove_temporary_entry(path).await);
+            }
+        };
+        let paths = stream::iter(self.temporary_entries.keys());
+        paths.for_each_concurrent(MAX_CONCURRENT_INODES, remove_entry).await;
+    }
+
+    /// This comes last, because each change of an entry sets the modification time of its directory.
+    async fn update_directories(&self, paths: &[&str]) {
+        let update_directory = async |&path: &&str| {
+            let identity = self.tree.entries[path];
+            let result = self.mirror.update_directory(path, identity, &self.tree.nodes[&identity]);
+            self.pass.check_result(path, result.await);
+        };
+        stream::iter(paths).for_each_concurrent(MAX_CONCURRENT_INODES, update_directory).await;
+    }
+}

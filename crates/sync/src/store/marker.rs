@@ -1,0 +1,71 @@
+//! The extended attribute that says of which inode of a source an inode in a store is a copy.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use anyhow::{Context, Result};
+use bytes::Bytes;
+use piecelog_client::{Client, Inode, InodeId};
+use piecelog_proto::codec;
+use piecelog_proto::namespace::{ExtendedAttributeChange, NamespaceChange};
+use serde::{Deserialize, Serialize};
+use twox_hash::XxHash3_64;
+
+use super::scan::InodeState;
+use crate::tree::Identity;
+
+/// The mount shows this namespace only to root.
+pub const MARKER_NAME: &str = "trusted.piecelog.sync";
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Marker {
+    /// The hash of the name of the source.
+    pub source: u64,
+    pub origin: Identity,
+    /// The inode that has this marker. A copy of the attribute on another inode means nothing.
+    pub inode: InodeId,
+    /// The verified version at the target of each version at the source.
+    #[serde(with = "codec::compact")]
+    pub versions: BTreeMap<u64, u64>,
+    /// The highest version at the target that a pass has committed, or is about to commit.
+    pub max_version: u64,
+    /// Of a file without its final path: a version of the source, and the length of its verified prefix.
+    pub checkpoint: Option<(u64, u64)>,
+    /// The hashes of the names of the tags that a pass has added, or is about to add.
+    #[serde(with = "codec::compact")]
+    pub tags: BTreeSet<u32>,
+}
+
+impl Marker {
+    pub fn new(source: u64, origin: Identity, inode: InodeId) -> Self {
+        let (versions, tags) = Default::default();
+        Self { source, origin, inode, versions, max_version: 0, checkpoint: None, tags }
+    }
+
+    /// Returns the marker of `state`, if a pass from `source` has written it.
+    pub fn decode(state: &InodeState, source: u64) -> Option<Self> {
+        let marker: Self =
+            codec::decode(state.details.extended_attributes.get(MARKER_NAME)?).ok()?;
+        (marker.source == source && marker.inode == state.inode.id).then_some(marker)
+    }
+
+    pub async fn save(&self, client: &Client) -> Result<Inode> {
+        let value = Some(codec::encode(self).into());
+        let result = set_extended_attribute(client, self.inode, MARKER_NAME, value).await;
+        result.with_context(|| format!("cannot record {} tags in {MARKER_NAME}", self.tags.len()))
+    }
+}
+
+pub fn hash_tag_name(name: &str) -> u32 {
+    XxHash3_64::oneshot(name.as_bytes()) as u32
+}
+
+pub async fn set_extended_attribute(
+    client: &Client,
+    inode: InodeId,
+    name: &str,
+    value: Option<Bytes>,
+) -> piecelog_client::Result<Inode> {
+    let change = ExtendedAttributeChange { name: name.to_owned(), value, ..Default::default() };
+    let location = inode.into();
+    client.change_namespace(NamespaceChange::SetExtendedAttribute { location, change }).await
+}

@@ -1,0 +1,118 @@
+//! Lists a tree of a store, and fetches what the listing lacks of each inode.
+
+use std::collections::BTreeMap;
+
+use anyhow::Result;
+use futures::{StreamExt, TryStreamExt, stream};
+use piecelog_client::{Client, EntryKind, ErrorKind, FileStatus, Inode, InodeId, Tag};
+use piecelog_proto::namespace::InodeDetails;
+
+use crate::pass::{MAX_CONCURRENT_INODES, Pass};
+use crate::tree::{Kind, join_path};
+
+#[derive(Clone)]
+pub struct InodeState {
+    pub inode: Inode,
+    pub details: InodeDetails,
+    /// Of a file.
+    pub status: Option<FileStatus>,
+    /// None is newer than `status`.
+    pub tags: Vec<Tag>,
+}
+
+/// Returns the inode of each relative path, without the subtrees of the names that `is_listed` rejects.
+pub async fn list_entries(
+    pass: &Pass,
+    client: &Client,
+    top: InodeId,
+    is_listed: fn(&str) -> bool,
+) -> Result<BTreeMap<String, Inode>> {
+    let top_inode = client.resolve_location(&top.into(), false).await?.inode;
+    let mut entries = BTreeMap::from([(String::new(), top_inode)]);
+    let mut directories = vec![(String::new(), top)];
+    while !directories.is_empty() {
+        let list_directory = async |(path, id): (String, InodeId)| {
+            let page = client.list_inodes(&id.into()).await;
+            let page = if id == top { Some(page?) } else { skip_unreadable(pass, &path, page)? };
+            anyhow::Ok((path, page))
+        };
+        let listings = stream::iter(std::mem::take(&mut directories)).map(list_directory);
+        let mut listings = listings.buffer_unordered(MAX_CONCURRENT_INODES);
+        while let Some((directory, page)) = listings.try_next().await? {
+            for (name, inode) in page.into_iter().flat_map(|page| page.entries) {
+                if is_listed(&name) {
+                    let path = join_path(&directory, &name);
+                    directories.extend(inode.is_directory().then(|| (path.clone(), inode.id)));
+                    entries.insert(path, inode);
+                }
+            }
+        }
+    }
+    Ok(entries)
+}
+
+/// Returns the state of each inode in `entries` that still exists.
+pub async fn fetch_states<'a>(
+    pass: &Pass,
+    client: &Client,
+    entries: impl Iterator<Item = (&'a String, &'a Inode)>,
+) -> Result<BTreeMap<InodeId, InodeState>> {
+    let inodes = BTreeMap::from_iter(entries.map(|(path, inode)| (inode.id, (path, *inode))));
+    let fetch = async |(path, inode): (&String, Inode)| {
+        let state = skip_unreadable(pass, path, fetch_state(client, inode).await)?;
+        Ok(state.map(|state| (inode.id, state)))
+    };
+    let states = stream::iter(inodes.into_values()).map(fetch);
+    let states = states.buffer_unordered(MAX_CONCURRENT_INODES);
+    states.try_filter_map(futures::future::ok).try_collect().await
+}
+
+pub async fn fetch_state(client: &Client, inode: Inode) -> piecelog_client::Result<InodeState> {
+    let (inode, details) = match inode.has_extended_attributes || inode.is_symbolic_link() {
+        true => client.fetch_details(inode.id.into()).await?,
+        false => (inode, InodeDetails::default()),
+    };
+    let mut state = InodeState { inode, details, status: None, tags: Vec::new() };
+    if let Some(key) = inode.get_file() {
+        let file = client.attach_file(key, 0);
+        state.tags = file.list_tags().await?;
+        state.status = Some(file.stat().await?);
+    }
+    Ok(state)
+}
+
+/// Returns `None` for an inode that has been removed, or that the token may not read.
+fn skip_unreadable<T>(
+    pass: &Pass,
+    path: &str,
+    result: piecelog_client::Result<T>,
+) -> Result<Option<T>> {
+    match result {
+        Err(error) if error.kind == ErrorKind::NotFound => Ok(None),
+        Err(error) if error.kind == ErrorKind::PermissionDenied => {
+            Ok(pass.check_result(path, Err(error.into())))
+        }
+        result => Ok(Some(result?)),
+    }
+}
+
+impl InodeState {
+    /// Returns whether the inode can be updated to `kind`.
+    pub fn has_kind(&self, kind: &Kind) -> bool {
+        match kind {
+            Kind::Directory => self.inode.is_directory(),
+            Kind::File(_) => self.status.is_some(),
+            Kind::SymbolicLink(target) => self.details.link_target.as_ref() == Some(target),
+            &Kind::Special(kind) => self.inode.kind == EntryKind::Special(kind),
+        }
+    }
+
+    pub fn get_modified_unix_ns(&self) -> i64 {
+        match self.status {
+            Some(status) if status.version != self.inode.modified.version => {
+                (status.modified_unix_ms as i64).saturating_mul(1_000_000)
+            }
+            _ => self.inode.modified.unix_ns,
+        }
+    }
+}

@@ -1,0 +1,293 @@
+//! Writes a tree to a store. The state of each copy is in its [`Marker`].
+
+use std::collections::BTreeMap;
+
+use anyhow::{Context, Result, bail, ensure};
+use async_trait::async_trait;
+use piecelog_client::{Client, ErrorKind, Inode, InodeId, Version, VersionSelector};
+use piecelog_proto::namespace::{
+    AttributeChanges, ChangeOptions, ExpectedEntry, ModificationTime, NamespaceChange, Precondition,
+};
+
+use super::file::FileUpdate;
+use super::marker::{MARKER_NAME, Marker, set_extended_attribute};
+use super::scan::{InodeState, fetch_state, fetch_states, list_entries};
+use super::writer::FileCopy;
+use super::{locate_entry, look_up_directory};
+use crate::content::{Source, Target};
+use crate::mirror::{Entry, Mirror, Staging, update_mirror};
+use crate::pass::Pass;
+use crate::tree::{Attributes, FileState, Identity, Kind, Node, RESERVED_NAME, Tree};
+
+const SET_ID_BITS: u16 = 0o6000;
+
+pub struct StoreTarget {
+    pub client: Client,
+    pub path: String,
+}
+
+#[async_trait(?Send)]
+impl Target for StoreTarget {
+    async fn apply_tree(&self, pass: &Pass, source: &dyn Source, tree: &Tree) -> Result<()> {
+        let client = &self.client;
+        if client.lookup(&self.path).await.is_err_and(|error| error.kind == ErrorKind::NotFound) {
+            let result = client.create_directory(&self.path, true).await;
+            result.with_context(|| format!("cannot create directory {:?}", self.path))?;
+        }
+        let top = look_up_directory(client, &self.path).await?;
+        let inodes = list_entries(pass, client, top, |_| true).await?;
+        let marked = inodes.iter().filter(|(_, inode)| inode.has_extended_attributes);
+        let states = fetch_states(pass, client, marked).await?;
+        let states = states.into_iter().map(|(id, state)| (get_identity(id), state)).collect();
+        let mirror = StoreMirror { pass, client, top, states, inodes };
+        let entries =
+            mirror.inodes.iter().map(|(path, inode)| (path.clone(), mirror.build_entry(inode)));
+        update_mirror(pass, source, tree, &mirror, entries.collect()).await;
+        Ok(())
+    }
+}
+
+struct StoreMirror<'a> {
+    pass: &'a Pass,
+    client: &'a Client,
+    top: InodeId,
+    /// The entries at the start of the pass, and the states of those that may have a marker.
+    inodes: BTreeMap<String, Inode>,
+    states: BTreeMap<Identity, InodeState>,
+}
+
+fn get_identity(inode: InodeId) -> Identity {
+    Identity::new(0, inode.0)
+}
+
+impl StoreMirror<'_> {
+    fn decode_marker(&self, state: &InodeState) -> Option<Marker> {
+        Marker::decode(state, self.pass.hash_source_name())
+    }
+
+    fn build_entry(&self, inode: &Inode) -> Entry {
+        let state = self.states.get(&get_identity(inode.id));
+        let marker = state.and_then(|state| self.decode_marker(state));
+        let head_version =
+            state.and_then(|state| state.status).map_or(0, |status| status.version.0);
+        Entry {
+            inode: get_identity(inode.id),
+            is_directory: inode.is_directory(),
+            is_modified: marker.as_ref().is_some_and(|marker| head_version > marker.max_version),
+            origin: marker.map(|marker| marker.origin),
+        }
+    }
+
+    /// Returns options under which a change fails unless `path` still has the scanned `entry`.
+    async fn require_entry(&self, path: &str, entry: &Entry) -> Result<ChangeOptions> {
+        let inode = self.inodes[path];
+        if entry.origin.is_some() && inode.get_file().is_some() && !self.pass.options.overwrite {
+            let state = fetch_state(self.client, inode).await?;
+            let (marker, status) = (self.decode_marker(&state), state.status);
+            ensure!(
+                marker
+                    .zip(status)
+                    .is_some_and(|(marker, status)| status.version.0 <= marker.max_version),
+                "another client has written to the target during the copy"
+            );
+        }
+        let (location, expected) = (locate_entry(self.top, path)?, ExpectedEntry::Inode(inode.id));
+        Ok(ChangeOptions {
+            preconditions: vec![Precondition { location, expected }],
+            ..Default::default()
+        })
+    }
+
+    /// Returns a new inode at the staging path, or the file that an earlier pass has left there.
+    async fn stage_inode(&self, kind: &Kind, staging: Staging<'_>) -> Result<InodeState> {
+        let location = locate_entry(self.top, staging.path)?;
+        if staging.is_resumed {
+            let inode = self.client.resolve_location(&location, false).await?.inode;
+            if let (Some(key), Kind::File(_), 1) = (inode.get_file(), kind, inode.link_count) {
+                // The fence stops the earlier pass, which may still run.
+                self.client.open_key(key).await?.restore(VersionSelector::Latest, true).await?;
+                return Ok(fetch_state(self.client, inode).await?);
+            }
+            self.remove_temporary_entry(staging.path).await?;
+        }
+        let change = match kind {
+            Kind::File(_) => NamespaceChange::CreateFile { location, exist_ok: false },
+            Kind::SymbolicLink(target) => {
+                NamespaceChange::CreateSymbolicLink { location, target: target.clone() }
+            }
+            &Kind::Special(kind) => NamespaceChange::CreateSpecial { location, kind },
+            Kind::Directory => bail!("a directory cannot be staged"),
+        };
+        let creation_mode = (!matches!(kind, Kind::SymbolicLink(_))).then_some(0o600);
+        let options = ChangeOptions { creation_mode, ..Default::default() };
+        let inode = self.client.change_namespace_if(change, options).await?;
+        Ok(fetch_state(self.client, inode).await?)
+    }
+
+    /// Returns the latest version at the target.
+    async fn update_file(
+        &self,
+        source: &dyn Source,
+        (identity, expected): (Identity, &FileState),
+        state: &InodeState,
+        is_staged: bool,
+    ) -> Result<Version> {
+        let (key, status) =
+            state.inode.get_file().zip(state.status).context("the copy is no file")?;
+        let saved_marker = self.decode_marker(state).filter(|marker| marker.origin == identity);
+        let new_marker = || Marker::new(self.pass.hash_source_name(), identity, state.inode.id);
+        let copy = FileCopy {
+            client: self.client,
+            file: self.client.attach_file(key, status.fence_count),
+            is_staged,
+            marker: saved_marker.clone().unwrap_or_else(new_marker).into(),
+            saved_marker: saved_marker.into(),
+            head: (status.version.0, status.size).into(),
+        };
+        let tags = state.tags.iter().map(|tag| (tag.name.as_str(), tag)).collect();
+        let update = FileUpdate { pass: self.pass, source, copy, expected, tags };
+        update.run().await?;
+        Ok(Version(update.copy.get_head_version()))
+    }
+
+    async fn mark_inode(&self, state: &InodeState, identity: Identity) -> Result<()> {
+        let marker = self.decode_marker(state);
+        if marker.as_ref().is_none_or(|marker| marker.origin != identity) {
+            Marker::new(self.pass.hash_source_name(), identity, state.inode.id)
+                .save(self.client)
+                .await?;
+        }
+        Ok(())
+    }
+
+    /// Changes the attributes of `state` that differ. `version` is the latest one of a file.
+    async fn set_attributes(
+        &self,
+        state: &InodeState,
+        version: Version,
+        expected: &Attributes,
+    ) -> Result<()> {
+        let (mut inode, current) = (state.inode, &state.details.extended_attributes);
+        let removed_names = current.keys().filter(|name| !expected.extended.contains_key(*name));
+        for name in
+            removed_names.chain(expected.extended.keys()).filter(|name| *name != MARKER_NAME)
+        {
+            let value = expected.extended.get(name);
+            if current.get(name) != value {
+                inode = set_extended_attribute(self.client, inode.id, name, value.cloned()).await?;
+            }
+        }
+        let modified = ModificationTime { unix_ns: expected.modified_unix_ns, version };
+        let changes = AttributeChanges {
+            mode: Some(expected.mode)
+                .filter(|&mode| mode != inode.mode && !inode.is_symbolic_link()),
+            owner: expected.owner.filter(|&owner| Some(owner) != inode.owner),
+            modified: Some(modified).filter(|&modified| modified != inode.modified),
+            ..Default::default()
+        };
+        let send_changes = async |changes| {
+            let change = NamespaceChange::SetAttributes { location: inode.id.into(), changes };
+            self.client.change_namespace(change).await
+        };
+        if changes != AttributeChanges::default() {
+            match send_changes(changes).await {
+                // A token with a user ID owns what it creates, and must not lend that ID to a program.
+                Err(error)
+                    if error.kind == ErrorKind::PermissionDenied && changes.owner.is_some() =>
+                {
+                    let mode = changes.mode.map(|mode| mode & !SET_ID_BITS);
+                    send_changes(AttributeChanges { owner: None, mode, ..changes }).await?
+                }
+                result => result?,
+            };
+        }
+        Ok(())
+    }
+}
+
+#[async_trait(?Send)]
+impl Mirror for StoreMirror<'_> {
+    fn get_temporary_prefix(&self) -> String {
+        format!("{RESERVED_NAME}-")
+    }
+
+    async fn create_directory(&self, path: &str) -> Result<()> {
+        let location = locate_entry(self.top, path)?;
+        self.client
+            .change_namespace(NamespaceChange::CreateDirectory { location, exist_ok: false })
+            .await?;
+        Ok(())
+    }
+
+    async fn update_directory(&self, path: &str, identity: Identity, node: &Node) -> Result<()> {
+        let (inode, details) = self.client.fetch_details(locate_entry(self.top, path)?).await?;
+        ensure!(inode.is_directory(), "the directory at the target was replaced during the copy");
+        let state = InodeState { inode, details, status: None, tags: Vec::new() };
+        self.mark_inode(&state, identity).await?;
+        self.set_attributes(&state, Version(0), &node.attributes).await
+    }
+
+    async fn update_inode(
+        &self,
+        source: &dyn Source,
+        (identity, node): (Identity, &Node),
+        existing: Option<(&str, &Entry)>,
+        staging: Staging<'_>,
+    ) -> Result<bool> {
+        let existing = existing.map(|(_, entry)| &self.states[&entry.inode]);
+        let existing = existing.filter(|state| state.has_kind(&node.kind));
+        let state = match existing {
+            Some(state) => state,
+            None => &self.stage_inode(&node.kind, staging).await?,
+        };
+        let version = match node.get_file() {
+            Some(file) => {
+                self.update_file(source, (identity, file), state, existing.is_none()).await?
+            }
+            None => self.mark_inode(state, identity).await.map(|()| Version(0))?,
+        };
+        self.set_attributes(state, version, &node.attributes).await?;
+        Ok(existing.is_none())
+    }
+
+    async fn create_link(&self, path: &str, temporary_path: &str) -> Result<()> {
+        let (source, target) =
+            (locate_entry(self.top, path)?, locate_entry(self.top, temporary_path)?);
+        self.client.change_namespace(NamespaceChange::Link { source, target }).await?;
+        Ok(())
+    }
+
+    async fn rename_entry(
+        &self,
+        temporary_path: &str,
+        path: &str,
+        replaced: Option<&Entry>,
+    ) -> Result<()> {
+        let (source, target) =
+            (locate_entry(self.top, temporary_path)?, locate_entry(self.top, path)?);
+        let options = match replaced {
+            Some(entry) => self.require_entry(path, entry).await?,
+            None => ChangeOptions::default(),
+        };
+        let change = NamespaceChange::Rename { source, target, replace: replaced.is_some() };
+        self.client.change_namespace_if(change, options).await?;
+        Ok(())
+    }
+
+    async fn remove_entry(&self, path: &str, entry: &Entry) -> Result<bool> {
+        let change = NamespaceChange::Remove { location: locate_entry(self.top, path)? };
+        match self.client.change_namespace_if(change, self.require_entry(path, entry).await?).await
+        {
+            Err(error) if error.kind == ErrorKind::DirectoryNotEmpty => Ok(false),
+            result => Ok(result.map(|_| true)?),
+        }
+    }
+
+    async fn remove_temporary_entry(&self, temporary_path: &str) -> Result<()> {
+        let location = locate_entry(self.top, temporary_path)?;
+        match self.client.change_namespace(NamespaceChange::Remove { location }).await {
+            Err(error) if error.kind != ErrorKind::NotFound => Err(error.into()),
+            _ => Ok(()),
+        }
+    }
+}
