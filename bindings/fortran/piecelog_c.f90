@@ -233,6 +233,74 @@ module piecelog_c
       integer(c_int64_t), intent(out), optional :: version
     end function
 
+    integer(c_int) function c_add_directory_tag( &
+        client, path, name, ttl, replace, version) &
+        bind(c, name="piecelog_add_directory_tag")
+      import
+      type(c_ptr), value :: client
+      character(kind=c_char), intent(in) :: path(*), name(*)
+      real(c_double), value :: ttl
+      logical(c_bool), value :: replace
+      integer(c_int64_t), intent(out), optional :: version
+    end function
+
+    integer(c_int) function c_add_collective_directory_tag( &
+        client, path, name, rank, rank_count, timeout, ttl, replace, version) &
+        bind(c, name="piecelog_add_collective_directory_tag")
+      import
+      type(c_ptr), value :: client
+      character(kind=c_char), intent(in) :: path(*), name(*)
+      integer(c_int32_t), value :: rank, rank_count
+      real(c_double), value :: timeout, ttl
+      logical(c_bool), value :: replace
+      integer(c_int64_t), intent(out), optional :: version
+    end function
+
+    integer(c_int) function c_remove_directory_tag( &
+        client, path, name) &
+        bind(c, name="piecelog_remove_directory_tag")
+      import
+      type(c_ptr), value :: client
+      character(kind=c_char), intent(in) :: path(*), name(*)
+    end function
+
+    integer(c_int) function c_wait_for_directory_tag( &
+        client, path, selector, timeout, version) &
+        bind(c, name="piecelog_wait_for_directory_tag")
+      import
+      type(c_ptr), value :: client
+      character(kind=c_char), intent(in) :: path(*), selector(*)
+      real(c_double), value :: timeout
+      integer(c_int64_t), intent(out), optional :: version
+    end function
+
+    integer(c_int) function c_pin_path( &
+        client, path, snapshot, version, size) &
+        bind(c, name="piecelog_pin_path")
+      import
+      type(c_ptr), value :: client
+      character(kind=c_char), intent(in) :: path(*)
+      type(c_ptr), intent(inout) :: snapshot
+      integer(c_int64_t), intent(out), optional :: version, size
+    end function
+
+    integer(c_int) function c_clone_tree( &
+        client, path, target_path) &
+        bind(c, name="piecelog_clone_tree")
+      import
+      type(c_ptr), value :: client
+      character(kind=c_char), intent(in) :: path(*), target_path(*)
+    end function
+
+    integer(c_int) function c_restore_tree( &
+        client, path, fence) &
+        bind(c, name="piecelog_restore_tree")
+      import
+      type(c_ptr), value :: client
+      character(kind=c_char), intent(in) :: path(*)
+      logical(c_bool), value :: fence
+    end function
+
     integer(c_int) function c_remove_tag(file, name) bind(c, name="piecelog_remove_tag")
       import
       type(c_ptr), value :: file

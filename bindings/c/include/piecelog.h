@@ -112,6 +112,8 @@ typedef struct {
   size_t byte_count;
 } piecelog_read_range;
 
+typedef void (*piecelog_difference_callback)(void *context, const char *path, const char *change);
+
 // The `size` bytes at `data`, to be written at `offset`. Unless `length` is 0, they are divided
 // into rows of `length` bytes, of which row i goes to `offset + i * stride`.
 typedef struct {
@@ -288,6 +290,13 @@ piecelog_status piecelog_pin(const piecelog_file *file,
                              uint64_t *version,
                              uint64_t *size);
 
+// Like piecelog_pin, for `PATH`, `PATH@SELECTOR` or `DIRECTORY@SELECTOR/PATH`.
+piecelog_status piecelog_pin_path(const piecelog_client *client,
+                                  piecelog_string path,
+                                  piecelog_snapshot **snapshot,
+                                  uint64_t *version,
+                                  uint64_t *size);
+
 // Releases a snapshot and its pin.
 void piecelog_unpin(piecelog_snapshot *snapshot);
 
@@ -320,6 +329,64 @@ piecelog_status piecelog_count_fragments(const piecelog_snapshot *snapshot,
 
 // Returns the message of this thread's latest failure. It is valid until the next failure.
 const char *piecelog_get_error_message(void);
+
+// Tags the entries below the directory `path`, with the latest version of each file. The other
+// arguments are those of piecelog_add_tag.
+piecelog_status piecelog_add_directory_tag(const piecelog_client *client,
+                                           piecelog_string path,
+                                           piecelog_string name,
+                                           double ttl_seconds,
+                                           bool replace,
+                                           uint64_t *version);
+
+// Like piecelog_add_collective_tag, for the directory `path`.
+piecelog_status piecelog_add_collective_directory_tag(const piecelog_client *client,
+                                                      piecelog_string path,
+                                                      piecelog_string name,
+                                                      uint32_t rank,
+                                                      uint32_t rank_count,
+                                                      double timeout_seconds,
+                                                      double ttl_seconds,
+                                                      bool replace,
+                                                      uint64_t *version);
+
+piecelog_status piecelog_remove_directory_tag(const piecelog_client *client,
+                                              piecelog_string path,
+                                              piecelog_string name);
+
+// Calls `callback` for each tag of the directory `path`, in the order of their versions.
+piecelog_status piecelog_list_directory_tags(const piecelog_client *client,
+                                             piecelog_string path,
+                                             piecelog_tag_callback callback,
+                                             void *context);
+
+// Waits like piecelog_wait_for_version until `selector` selects a tag of the directory `path`.
+// `PATH@VERSION/FILE` then names the files of that one tag, whatever tags follow.
+piecelog_status piecelog_wait_for_directory_tag(const piecelog_client *client,
+                                                piecelog_string path,
+                                                piecelog_string selector,
+                                                double timeout_seconds,
+                                                uint64_t *version);
+
+// Calls `callback` with "added", "removed" or "modified" for each entry in which `new_path` differs
+// from `old_path`. The latter is `DIRECTORY@SELECTOR`, and the former that, a live directory or NULL
+// for DIRECTORY.
+piecelog_status piecelog_diff_tree(const piecelog_client *client,
+                                   piecelog_string old_path,
+                                   piecelog_string new_path,
+                                   piecelog_difference_callback callback,
+                                   void *context);
+
+// Creates `target_path` with the entries of `DIRECTORY@SELECTOR`, without copying data.
+piecelog_status piecelog_clone_tree(const piecelog_client *client,
+                                    piecelog_string path,
+                                    piecelog_string target_path);
+
+// Makes the live directory equal to `DIRECTORY@SELECTOR`, and removes its other entries. `fence` is
+// that of piecelog_restore.
+piecelog_status piecelog_restore_tree(const piecelog_client *client,
+                                      piecelog_string path,
+                                      bool fence);
 
 // Writes `size` bytes at `offset` as one durable version.
 piecelog_status piecelog_write(const piecelog_file *file,

@@ -191,6 +191,6 @@ pub(crate) fn get_file(file: Option<&File>) -> Result<&blocking::File> {
     Ok(&require_pointer("file", file)?.0)
 }
 
-fn get_client(client: Option<&Client>) -> Result<&blocking::Client> {
+pub(crate) fn get_client(client: Option<&Client>) -> Result<&blocking::Client> {
     Ok(&require_pointer("client", client)?.0)
 }

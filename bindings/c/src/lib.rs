@@ -10,4 +10,5 @@ mod history;
 mod publication;
 mod read;
 mod status;
+mod trees;
 mod write;

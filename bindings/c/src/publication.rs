@@ -133,7 +133,7 @@ pub extern "C" fn piecelog_restore(
     run_call_into(version, || Ok(get_file(file)?.restore(selector.decode_selector()?, fence)?.0))
 }
 
-fn build_tag(name: &Text, ttl_seconds: f64, replace: bool) -> Result<NewTag> {
+pub(crate) fn build_tag(name: &Text, ttl_seconds: f64, replace: bool) -> Result<NewTag> {
     let ttl = convert_seconds("ttl_seconds", ttl_seconds)?;
     Ok(NewTag { name: name.decode("name")?.to_owned(), ttl, replace })
 }

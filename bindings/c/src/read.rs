@@ -5,8 +5,8 @@ use std::mem::MaybeUninit;
 
 use piecelog_client::{BufMut, Result, StridedRange, blocking, count_rows};
 
-use crate::arguments::{Text, convert_array, require_pointer, store_output};
-use crate::client::{File, get_file};
+use crate::arguments::{Output, Text, convert_array, require_pointer, store_output};
+use crate::client::{Client, File, get_client, get_file};
 use crate::status::{Status, run_call, run_call_into};
 
 /// One pinned version of a file.
@@ -75,11 +75,32 @@ pub extern "C" fn piecelog_pin(
     size: Option<&mut MaybeUninit<u64>>,
 ) -> Status {
     run_call_into(snapshot, || {
-        let snapshot = get_file(file)?.pin(selector.decode_selector()?)?;
-        store_output(version, snapshot.version().0);
-        store_output(size, snapshot.size());
-        Ok(Box::new(Snapshot(snapshot)))
+        Ok(export_snapshot(get_file(file)?.pin(selector.decode_selector()?)?, version, size))
     })
+}
+
+/// Like piecelog_pin, for `PATH`, `PATH@SELECTOR` or `DIRECTORY@SELECTOR/PATH`.
+#[unsafe(no_mangle)]
+pub extern "C" fn piecelog_pin_path(
+    client: Option<&Client>,
+    path: Text,
+    snapshot: Option<&mut MaybeUninit<Box<Snapshot>>>,
+    version: Option<&mut MaybeUninit<u64>>,
+    size: Option<&mut MaybeUninit<u64>>,
+) -> Status {
+    run_call_into(snapshot, || {
+        Ok(export_snapshot(get_client(client)?.pin(path.decode("path")?)?, version, size))
+    })
+}
+
+fn export_snapshot(
+    snapshot: blocking::Snapshot,
+    version: Output<'_, u64>,
+    size: Output<'_, u64>,
+) -> Box<Snapshot> {
+    store_output(version, snapshot.version().0);
+    store_output(size, snapshot.size());
+    Box::new(Snapshot(snapshot))
 }
 
 /// Releases a snapshot and its pin.

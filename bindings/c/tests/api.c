@@ -172,6 +172,45 @@ static void test_namespace(piecelog_client *client) {
     EXPECT(NOT_FOUND, piecelog_open(client, "/c/run/b", false, NULL));
 }
 
+static void format_directory_tag(void *text, const char *name, uint64_t version) {
+    assert(version > 0);
+    sprintf(strchr(text, 0), "%s;", name);
+}
+
+static void format_difference(void *text, const char *path, const char *change) {
+    sprintf(strchr(text, 0), "%s %s;", change, path);
+}
+
+static void test_directory_tags(piecelog_client *client) {
+    piecelog_file *file;
+    uint64_t version, waited_version, size;
+    EXPECT(OK, piecelog_create(client, "/c/cycle/tile", false, &file));
+    EXPECT(OK, piecelog_write(file, 0, "first", 5, NULL));
+    piecelog_close(file);
+    EXPECT(WAIT_TIMEOUT, piecelog_wait_for_directory_tag(client, "/c/cycle", "step-*", 0, NULL));
+    EXPECT(OK, piecelog_add_directory_tag(client, "/c/cycle", "step-1", -1, false, &version));
+    EXPECT(OK, piecelog_wait_for_directory_tag(client, "/c/cycle", "step-*", -1, &waited_version));
+    assert(waited_version == version);
+    EXPECT(OK, piecelog_remove(client, "/c/cycle/tile"));
+    EXPECT(OK, piecelog_add_collective_directory_tag(client, "/c/cycle", "step-2", 0, 1, -1, 3600,
+                                                     false, NULL));
+    char path[64], text[64] = "";
+    piecelog_snapshot *snapshot;
+    sprintf(path, "/c/cycle@%llu/tile", (unsigned long long)version);
+    EXPECT(OK, piecelog_pin_path(client, path, &snapshot, NULL, &size));
+    EXPECT(OK, piecelog_read_into(snapshot, 0, text, size, NULL));
+    piecelog_unpin(snapshot);
+    EXPECT(OK, piecelog_list_directory_tags(client, "/c/cycle", format_directory_tag, text));
+    EXPECT(OK, piecelog_diff_tree(client, "/c/cycle@step-1", NULL, format_difference, text));
+    assert(strcmp(text, "firststep-1;step-2;removed tile;") == 0);
+    EXPECT(OK, piecelog_clone_tree(client, "/c/cycle@step-1", "/c/cycle-copy"));
+    EXPECT(OK, piecelog_restore_tree(client, "/c/cycle@step-1", true));
+    EXPECT(OK, piecelog_remove_directory_tag(client, "/c/cycle", "step-1"));
+    EXPECT(VERSION_EXPIRED, piecelog_pin_path(client, path, NULL, NULL, NULL));
+    EXPECT(OK, piecelog_open(client, "/c/cycle/tile", false, NULL));
+    EXPECT(OK, piecelog_open(client, "/c/cycle-copy/tile", false, NULL));
+}
+
 static void run_test(piecelog_client *client, const char *path, void (*test)(piecelog_file *)) {
     piecelog_file *file;
     EXPECT(OK, piecelog_create(client, path, false, &file));
@@ -183,6 +222,7 @@ int main(void) {
     piecelog_client *client;
     EXPECT(OK, piecelog_connect(NULL, -1, &client));
     test_namespace(client);
+    test_directory_tags(client);
     run_test(client, "/c/writes", test_writes);
     run_test(client, "/c/requests", test_requests_and_transactions);
     run_test(client, "/c/snapshots", test_snapshots);

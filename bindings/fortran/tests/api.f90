@@ -11,6 +11,7 @@ program test_api
   call test_array_sections()
   call test_other_writes()
   call test_publication()
+  call test_directory_tags()
   call file%close()
   print *, "passed"
   call client%open("/fortran/absent", file)
@@ -76,6 +77,25 @@ contains
     call client%remove("/fortran/clone", stat)
     call check_condition(stat == PIECELOG_STATUS_NOT_FOUND, "remove")
     call check_condition(index(piecelog_get_message(), "/fortran/clone") > 0, "message")
+  end subroutine
+
+  subroutine test_directory_tags()
+    type(piecelog_snapshot) :: snapshot
+    character(:), allocatable :: tree_path
+    character(10) :: actual(1)
+    call client%add_directory_tag("/fortran", "step-1", ttl=3600d0)
+    call client%wait_for_directory_tag("/fortran/ ", "step-*", tree_path=tree_path)
+    call client%remove("/fortran/grid")
+    call client%add_collective_directory_tag("/fortran", "step-2", 0, 1)
+    call client%clone_tree(tree_path, "/fortran-copy")
+    call client%restore_tree(tree_path, fence=.true.)
+    call client%pin(tree_path//"/grid", snapshot)
+    call client%remove_directory_tag("/fortran", "step-1")
+    call snapshot%read_into(0_int64, actual)
+    call snapshot%unpin()
+    call check_condition(actual(1) == "abcdefghij", "content of a directory tag")
+    call client%remove("/fortran/grid")
+    call client%remove("/fortran-copy/grid")
   end subroutine
 
   subroutine check_content(file, expected)

@@ -27,8 +27,10 @@ from piecelog.results import (
     ReadResult,
     RetentionPolicy,
     Tag,
+    TreeDifference,
     VersionSummary,
 )
+from piecelog.tree import Tree
 
 __all__ = [
     "AlreadyExistsError",
@@ -54,6 +56,8 @@ __all__ = [
     "Snapshot",
     "Tag",
     "Transaction",
+    "Tree",
+    "TreeDifference",
     "UnavailableError",
     "VersionExpiredError",
     "VersionNotFoundError",

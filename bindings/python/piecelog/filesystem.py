@@ -1,7 +1,8 @@
 """The fsspec file system `piecelog://`.
 
 A file opened for reading is one pinned version, also after pickling. A file opened for writing
-becomes one version when it is closed. `PATH@SELECTOR` names a version or tag.
+becomes one version when it is closed. `PATH@SELECTOR` names a version or tag, and
+`DIRECTORY@SELECTOR/PATH` an entry of a directory tag.
 """
 
 from __future__ import annotations
@@ -71,6 +72,8 @@ class PiecelogFileSystem(BulkOperations):
 
     def info(self, path: str, **options: Any) -> dict[str, Any]:
         path = self._strip_protocol(path)
+        if infos := self._find_tagged_infos(path, lists_directory=False):
+            return infos[0]
         deadline = time.monotonic() + self._timeout
         while True:
             try:
@@ -125,6 +128,8 @@ class PiecelogFileSystem(BulkOperations):
 
     def ls(self, path: str, detail: bool = True, **options: Any) -> list[Any]:
         path = self._strip_protocol(path)
+        if (tagged_infos := self._find_tagged_infos(path, lists_directory=True)) is not None:
+            return tagged_infos if detail else [info["name"] for info in tagged_infos]
         try:
             entries = self.client.list(path)
         except (NotADirectoryError, FileNotFoundError, piecelog.InvalidArgumentError):
@@ -295,11 +300,14 @@ class PiecelogFileSystem(BulkOperations):
             callback.relative_update(len(chunk))
 
     def _pin_path(self, path: str) -> piecelog.Snapshot:
-        """Pin `PATH` or `PATH@SELECTOR`. Every kind of absence raises `FileNotFoundError`."""
+        """Pin `path`. Any absence but that of a directory tag raises `FileNotFoundError`."""
         install_token_hook()
         try:
             return self.client.pin(path)
         except piecelog.VersionNotFoundError as error:
+            # Zarr would take each file of a directory tag that has ended for an empty chunk.
+            if "@" not in posixpath.basename(path):
+                raise
             raise SelectorNotFoundError(f"{path!r}: {error}") from error
         except NotADirectoryError as error:
             raise piecelog.NotFoundError(str(error)) from error
@@ -325,11 +333,38 @@ class PiecelogFileSystem(BulkOperations):
         content_id = ContentId(self.client._cluster_id, file_id, status.version)
         return describe_file(path, content_id, status.size, status.modified_time)
 
+    def _find_tagged_infos(self, path: str, lists_directory: bool) -> list[dict[str, Any]] | None:
+        """Describe `path` or its entries, or return `None` if it is in no directory tag."""
+        if "@" not in path:
+            return None
+        try:
+            entries = self.client._find_tagged_entries(path, lists_directory)
+        except piecelog.VersionNotFoundError as error:
+            raise SelectorNotFoundError(f"{path!r}: {error}") from error
+        except (FileNotFoundError, NotADirectoryError, piecelog.InvalidArgumentError) as error:
+            if info := self._find_other(path):
+                return [info]
+            raise piecelog.NotFoundError(str(error)) from error
+        if entries is None:
+            return None
+        infos = []
+        for name, kind, file_id, status in entries:
+            entry_path = posixpath.join(path, name) if name else path
+            if status is not None:
+                infos.append(self._describe_status(entry_path, file_id, status))
+            elif kind == "directory":
+                infos.append(_describe_directory(entry_path))
+            else:
+                target = self.info(entry_path) if name else _describe_other(entry_path, kind)
+                is_file = target["type"] == "file"
+                infos.append(target if is_file else _describe_other(entry_path, kind))
+        return infos
+
     def _find_other(self, path: str) -> dict[str, Any] | None:
         """Describe `path` if it is a link or a special file. `walk` does not enter such a link."""
         if (kind := self._find_entry_kind(path)) not in ("link", "special"):
             return None
-        return {"name": path, "type": "other", "size": 0, "islink": kind == "link"}
+        return _describe_other(path, kind)
 
     def _find_info(self, path: str) -> dict[str, Any] | None:
         with suppress(FileNotFoundError, piecelog.VersionExpiredError):
@@ -342,6 +377,10 @@ class PiecelogFileSystem(BulkOperations):
 
 def _describe_directory(path: str) -> dict[str, Any]:
     return {"name": path, "type": "directory", "size": 0}
+
+
+def _describe_other(path: str, kind: str) -> dict[str, Any]:
+    return {"name": path, "type": "other", "size": 0, "islink": kind == "link"}
 
 
 def _raise_unless_absent(error: OSError) -> None:

@@ -8,6 +8,7 @@ from __future__ import annotations
 
 import glob
 import posixpath
+import re
 from collections.abc import Iterable, Iterator
 from itertools import compress
 from os import PathLike
@@ -51,6 +52,18 @@ def find_literal_prefix(fs: AbstractFileSystem, path: str) -> str:
     return prefix
 
 
+def resolve_tag_pattern(fs: AbstractFileSystem, path: str) -> str:
+    """Replace the pattern in `DIRECTORY@PATTERN/PATH` with a version, which all files then share."""
+    client = getattr(fs, "client", None)
+    match = re.fullmatch(r"(.*)@([^/@]*\*[^/@]*)(/.*)?", path)
+    if not match or not isinstance(client, piecelog.Client) or not fs.exists(path):
+        return path
+    directory, pattern, suffix = match.groups("")
+    if client._find_tagged_entries(f"{directory}@{pattern}", False) is None:
+        return path
+    return client.open_tree(directory, pattern).path + suffix
+
+
 def match_pattern(
     fs: AbstractFileSystem, path: str, maxdepth: int | None, literal_brackets: bool = False
 ) -> dict[str, dict[str, Any]] | None:
@@ -67,7 +80,9 @@ def match_pattern(
         return None
     if literal_brackets:
         suffix = suffix.replace("[", "[[]")
-    pattern = glob.escape(prefix) + suffix + ("/" if path.endswith("/") else "")
+    pattern = (
+        glob.escape(resolve_tag_pattern(fs, prefix)) + suffix + ("/" if path.endswith("/") else "")
+    )
     matches = dict(AbstractFileSystem.glob(fs, pattern, maxdepth, detail=True))
     file_pattern, separator, selector = path.rpartition("@")
     if literal_brackets or not separator or "/" in selector:
@@ -126,6 +141,7 @@ def pair_paths(
             selects_content = is_directory and posixpath.basename(path) in ("", ".")
             keeps_name = is_target_directory and not selects_content
             new_path = posixpath.join(target, posixpath.basename(source)) if keeps_name else target
+            source = resolve_tag_pattern(source_fs, source) if is_directory else source
             transfers.append(Transfer(source, new_path, is_directory, maxdepth))
             continue
         has_match = has_match or bool(matches)

@@ -45,7 +45,7 @@ class SnapshotReader(AbstractBufferedFile):
 
     @property
     def details(self) -> dict[str, Any]:
-        """`mtime` is `None` if the file was removed or replaced before the first call."""
+        """`mtime` is `None` if the reader was closed and its version ended before the first call."""
         if self._commit_time is None:
             with suppress(FileNotFoundError):
                 self._commit_time = find_commit_time(self.snapshot)

@@ -33,6 +33,12 @@ class Tag(NamedTuple):
     """The time until the tag expires."""
 
 
+class TreeDifference(NamedTuple):
+    path: str
+    change: str
+    """One of added, removed and modified."""
+
+
 class VersionSummary(NamedTuple):
     version: int
     kind: str

@@ -4,18 +4,22 @@ use std::path::PathBuf;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use piecelog_client::{
-    ClientOptions, ErrorKind, FileId, FileKey, FileStatus, blocking, find_config_path, load_config,
+    ClientOptions, ErrorKind, FileId, FileKey, FileStatus, NewTag, Version, blocking,
+    find_config_path, load_config,
 };
 use piecelog_proto::codec::{DecodeError, decode, encode};
 use piecelog_proto::namespace::{ChangeOptions, Location, NamespaceChange};
 use pyo3::prelude::*;
 use pyo3::types::PyTuple;
 
-use crate::arguments::convert_seconds;
+use crate::arguments::{Integer, Selector, convert_integer, convert_seconds, convert_selector};
 use crate::call::{reject_argument, run_detached, run_signal_handlers};
 use crate::file::{File, FileState};
 use crate::results::{NamedTuple, convert_entry, convert_status};
 use crate::snapshot::Snapshot;
+use crate::trees::{
+    EntryTuple, build_tree, convert_directory_tag, convert_tagged_entry, find_tagged_entries,
+};
 
 const MAX_CONCURRENT_STAT_COUNT: usize = 16;
 
@@ -71,7 +75,7 @@ impl Client {
         Ok(File::new(this, path, handle))
     }
 
-    /// Pin `PATH@SELECTOR`, or the latest version of `PATH`.
+    /// Pin `PATH@SELECTOR`, `DIRECTORY@SELECTOR/PATH`, or the latest version of `PATH`.
     fn pin(this: Py<Self>, py: Python<'_>, path: &str) -> PyResult<Snapshot> {
         let snapshot = run_detached(py, || this.get().handle.pin(path))?;
         let file = Py::new(py, File::new(this, path, snapshot.file().clone()))?;
@@ -125,6 +129,131 @@ impl Client {
     #[pyo3(signature = (path, exist_ok=false))]
     fn create_directory(&self, py: Python<'_>, path: &str, exist_ok: bool) -> PyResult<()> {
         run_detached(py, || self.handle.create_directory(path, exist_ok))
+    }
+
+    /// Tag the entries below a directory, with the latest version of each file.
+    ///
+    /// The other arguments are those of `File.add_tag`. Return the version of the tag.
+    #[pyo3(signature = (path, name, ttl=None, *, rank=None, rank_count=None, timeout=None, replace=false))]
+    #[expect(clippy::too_many_arguments, reason = "these are Python keyword arguments")]
+    fn add_directory_tag(
+        &self,
+        py: Python<'_>,
+        path: &str,
+        name: String,
+        ttl: Option<f64>,
+        rank: Option<Integer>,
+        rank_count: Option<Integer>,
+        timeout: Option<f64>,
+        replace: bool,
+    ) -> PyResult<u64> {
+        let tag = NewTag { name, ttl: convert_seconds("ttl", ttl)?, replace };
+        let version = match (rank, rank_count, convert_seconds("timeout", timeout)?) {
+            (None, None, None) => run_detached(py, || self.handle.add_directory_tag(path, tag)),
+            (Some(rank), Some(rank_count), timeout) => {
+                let rank = convert_integer("rank", rank)?;
+                let rank_count = convert_integer("rank_count", rank_count)?;
+                run_detached(py, || {
+                    self.handle.add_collective_directory_tag(path, tag, rank, rank_count, timeout)
+                })
+            }
+            _ => Err(reject_argument(
+                "a collective tag needs both rank and rank_count; any other tag takes no timeout",
+            )),
+        };
+        Ok(version?.0)
+    }
+
+    /// Remove a tag of a directory, and return its version.
+    fn remove_directory_tag(&self, py: Python<'_>, path: &str, name: &str) -> PyResult<u64> {
+        Ok(run_detached(py, || self.handle.remove_directory_tag(path, name))?.0)
+    }
+
+    /// Return the tags of a directory, ordered by version.
+    fn list_directory_tags<'py>(
+        &self,
+        py: Python<'py>,
+        path: &str,
+    ) -> PyResult<Vec<NamedTuple<'py>>> {
+        let tags = run_detached(py, || self.handle.list_directory_tags(path))?;
+        tags.into_iter().map(|tag| convert_directory_tag(py, tag)).collect()
+    }
+
+    /// Return the `Tree` of the directory tag that `selector` selects, by default of the newest.
+    #[pyo3(signature = (path, selector=None))]
+    fn open_tree<'py>(
+        this: Bound<'py, Self>,
+        path: &str,
+        selector: Option<Selector>,
+    ) -> PyResult<Bound<'py, PyAny>> {
+        let (handle, selector) = (&this.get().handle, convert_selector(selector)?);
+        let open = async |client: &piecelog_client::Client| {
+            Ok(client.open_tree(path, selector).await?.tag().clone())
+        };
+        let tag = run_detached(this.py(), || handle.run_operation(open))?;
+        build_tree(this.into_any(), path, tag)
+    }
+
+    /// Block until `selector` selects a tag of a directory with at least `min_version`, and return its `Tree`.
+    #[pyo3(signature = (path, selector, timeout=None, min_version=0))]
+    fn wait_for_directory_tag<'py>(
+        this: Bound<'py, Self>,
+        path: &str,
+        selector: Selector,
+        timeout: Option<f64>,
+        min_version: Integer,
+    ) -> PyResult<Bound<'py, PyAny>> {
+        let (handle, selector) = (&this.get().handle, convert_selector(Some(selector))?);
+        let min_version = Version(convert_integer("min_version", min_version)?);
+        let timeout = convert_seconds("timeout", timeout)?;
+        let wait = async |client: &piecelog_client::Client| {
+            Ok(client
+                .wait_for_directory_tag(path, selector, min_version, timeout)
+                .await?
+                .tag()
+                .clone())
+        };
+        let tag = run_detached(this.py(), || handle.run_operation(wait))?;
+        build_tree(this.into_any(), path, tag)
+    }
+
+    fn _diff_tree(
+        &self,
+        py: Python<'_>,
+        old_path: &str,
+        new_path: Option<&str>,
+    ) -> PyResult<Vec<(String, &'static str)>> {
+        let differences = run_detached(py, || self.handle.diff_tree(old_path, new_path))?;
+        Ok(differences
+            .into_iter()
+            .map(|difference| (difference.path, difference.kind.get_name()))
+            .collect())
+    }
+
+    fn _clone_tree(&self, py: Python<'_>, path: &str, target_path: &str) -> PyResult<()> {
+        run_detached(py, || self.handle.clone_tree(path, target_path))
+    }
+
+    fn _restore_tree(&self, py: Python<'_>, path: &str, fence: bool) -> PyResult<()> {
+        run_detached(py, || self.handle.restore_tree(path, fence))
+    }
+
+    /// See `find_tagged_entries`.
+    fn _find_tagged_entries<'py>(
+        &self,
+        py: Python<'py>,
+        path: &str,
+        lists_directory: bool,
+    ) -> PyResult<Option<Vec<EntryTuple<'py>>>> {
+        let find = async |client: &piecelog_client::Client| {
+            find_tagged_entries(client, path, lists_directory).await
+        };
+        let entries = run_detached(py, || self.handle.run_operation(find))?;
+        entries
+            .map(|entries| {
+                entries.into_iter().map(|entry| convert_tagged_entry(py, entry)).collect()
+            })
+            .transpose()
     }
 
     /// Release the client's pins and uncommitted data. Later writes and pins fail.

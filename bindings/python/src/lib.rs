@@ -12,6 +12,7 @@ mod holes;
 mod results;
 mod snapshot;
 mod transaction;
+mod trees;
 
 #[pyo3::pymodule(name = "_native")]
 mod native {

@@ -13,7 +13,7 @@ def test_version_of_a_path_exists_while_it_is_replaced(fs, republished_path):
         assert fs.info(f"{republished_path}@1")["mtime"] is not None
 
 
-def test_info_follows_a_replacement_after_its_pin(fs, client, file, monkeypatch):
+def test_info_describes_its_pinned_version_after_a_replacement(fs, client, file, monkeypatch):
     def pin_and_replace(self, path):
         monkeypatch.undo()
         snapshot = fs._pin_path(path)
@@ -22,8 +22,10 @@ def test_info_follows_a_replacement_after_its_pin(fs, client, file, monkeypatch)
 
     file.write(0, b"old")
     new_file = file.clone(f"{file.path}.new")
+    expected = fs.info(f"{file.path}@1")
     with fs.open(file.path) as reader:
         monkeypatch.setattr(piecelog.filesystem.PiecelogFileSystem, "_pin_path", pin_and_replace)
+        assert fs.info(f"{file.path}@1") == expected and expected["mtime"] is not None
         assert fs.info(f"{file.path}@1")["id"] == new_file.id
         assert reader.info()["id"] == file.id
 

@@ -6,7 +6,7 @@ use std::fmt;
 use futures::{StreamExt, TryStreamExt, stream};
 use piecelog_client::{
     Client, EntryKind, ErrorKind, FileKey, FileStatus, Inode, InodeId, Location, Result,
-    TaggedEntry, Version, VersionSelector,
+    TaggedEntry, TaggedTree, Version, VersionSelector,
 };
 use piecelog_proto::{FileId, GroupId};
 use serde::Serialize;
@@ -49,6 +49,9 @@ pub struct PathStatus {
     /// The target of a link, in a listing with summaries.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub link_target: Option<String>,
+    /// The version of the directory tag that the path selects.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub tag_version: Option<Version>,
     #[serde(flatten)]
     pub file: Option<FileSummary>,
 }
@@ -56,7 +59,7 @@ pub struct PathStatus {
 impl PathStatus {
     fn new(path: &str, kind: PathKind, file: Option<FileSummary>) -> Self {
         let name = path.trim_end_matches('/').rsplit('/').next().unwrap_or_default().to_owned();
-        Self { path: path.to_owned(), name, kind, link_target: None, file }
+        Self { path: path.to_owned(), name, kind, link_target: None, tag_version: None, file }
     }
 
     pub fn is_directory(&self) -> bool {
@@ -93,17 +96,22 @@ impl FileSummary {
 }
 
 /// Describes an entry of a directory tag, as if the tagged version of a file were its only one.
-pub fn describe_tagged_entry(path: &str, entry: &TaggedEntry) -> PathStatus {
+pub fn describe_tagged_entry(path: &str, tree: &TaggedTree, entry: &TaggedEntry) -> PathStatus {
     let file = entry.inode.get_file().zip(entry.content);
     let summary = file.map(|(key, content)| FileSummary::new(key, content.into()));
     let link_target = entry.details.link_target.clone();
-    PathStatus { link_target, ..PathStatus::new(path, entry.inode.kind.into(), summary) }
+    let tag_version = Some(tree.tag().key.version);
+    PathStatus {
+        link_target,
+        tag_version,
+        ..PathStatus::new(path, entry.inode.kind.into(), summary)
+    }
 }
 
 /// Describes a directory, a file, `PATH@SELECTOR` or `DIRECTORY@SELECTOR/PATH`.
 pub async fn get_path_status(client: &Client, path: &str) -> Result<PathStatus> {
     if let Some(tree) = client.find_tagged_path(path).await? {
-        return Ok(describe_tagged_entry(path, tree.top()));
+        return Ok(describe_tagged_entry(path, &tree, tree.top()));
     }
     let summarize = |key, selector| summarize_version(client, key, selector);
     describe_path(path, client.run_on_confirmed_version(path, summarize).await)
@@ -147,11 +155,11 @@ pub async fn list_directory(
         |name: &str| format!("{}/{name}", location.path.as_str().trim_end_matches('/'));
     if let Some(tree) = client.find_tagged_path(path).await? {
         if !tree.top().inode.is_directory() {
-            return Ok(vec![describe_tagged_entry(path, tree.top())]);
+            return Ok(vec![describe_tagged_entry(path, &tree, tree.top())]);
         }
         let entries = tree.list("").await?.into_iter();
         return Ok(entries
-            .map(|(name, entry)| describe_tagged_entry(&build_path(&name), &entry))
+            .map(|(name, entry)| describe_tagged_entry(&build_path(&name), &tree, &entry))
             .collect());
     }
     let listing = match client.list_inodes(&location).await {

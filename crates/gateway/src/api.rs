@@ -10,11 +10,12 @@ use axum::{Extension, Json};
 use futures::{StreamExt, TryStreamExt};
 use piecelog_admin::{
     ClusterStatus, DataUsage, PathStatus, TagSummary, collect_data_usage, describe_path,
-    list_tag_summaries, summarize_version,
+    describe_tagged_entry, list_directory_tag_summaries, list_tag_summaries, summarize_version,
 };
-use piecelog_client::{Version, VersionSelector, VersionSummary};
+use piecelog_client::{ErrorKind, Version, VersionSelector, VersionSummary};
 use piecelog_proto::compaction::BLOCK_BYTES;
 use piecelog_proto::duration::parse_duration;
+use piecelog_proto::path::StorePath;
 use piecelog_proto::publication::MAX_PAGE_ITEMS;
 use serde::{Deserialize, Serialize};
 
@@ -56,15 +57,41 @@ pub(crate) async fn list_directory(
     Extension(session): Extension<Session>,
     request: FileRequest,
 ) -> HttpResult<Json<Vec<PathStatus>>> {
-    Ok(Json(piecelog_admin::list_directory(&session.client, &request.path, true).await?))
+    let path = select_directory_tag(&session, &request).await?.unwrap_or(request.path);
+    Ok(Json(piecelog_admin::list_directory(&session.client, &path, true).await?))
+}
+
+/// Returns `DIRECTORY@VERSION` if `request` has a directory and a selector.
+async fn select_directory_tag(
+    session: &Session,
+    request: &FileRequest,
+) -> HttpResult<Option<String>> {
+    if request.selector == VersionSelector::Latest || request.tree.is_some() {
+        return Ok(None);
+    }
+    let version = match session.client.open_tree(&request.path, request.selector.clone()).await {
+        Err(error) if error.kind == ErrorKind::NotADirectory => return Ok(None),
+        tree => tree?.tag().key.version,
+    };
+    Ok(Some(format!("{}@{version}", StorePath::parse(&request.path)?)))
 }
 
 pub(crate) async fn get_path_status(
     Extension(session): Extension<Session>,
     request: FileRequest,
 ) -> HttpResult<Json<PathStatus>> {
+    if let Some(tree) = &request.tree {
+        return Ok(Json(describe_tagged_entry(&request.path, tree, tree.top())));
+    }
     let summarize = |key| summarize_version(&session.client, key, request.selector.clone());
-    Ok(Json(describe_path(&request.path, request.run_on_file(&session.client, summarize).await)?))
+    let status =
+        describe_path(&request.path, request.run_on_file(&session.client, summarize).await)?;
+    if status.is_directory()
+        && let Some(path) = select_directory_tag(&session, &request).await?
+    {
+        return Ok(Json(piecelog_admin::get_path_status(&session.client, &path).await?));
+    }
+    Ok(Json(status))
 }
 
 #[derive(Deserialize)]
@@ -96,7 +123,12 @@ pub(crate) async fn list_tags(
 ) -> HttpResult<Json<Vec<TagSummary>>> {
     let client = &session.client;
     let list = |key| async move { list_tag_summaries(&client.attach_file(key, 0)).await };
-    Ok(Json(request.run_on_file(client, list).await?))
+    Ok(Json(match request.run_on_file(client, list).await {
+        Err(error) if error.kind == ErrorKind::IsADirectory => {
+            list_directory_tag_summaries(client, &request.path).await?
+        }
+        tags => tags?,
+    }))
 }
 
 /// The fragment counts of evenly spaced blocks of one version.

@@ -32,6 +32,10 @@ pub(crate) async fn stream_events(
     uri: Uri,
     headers: HeaderMap,
 ) -> HttpResult<impl IntoResponse> {
+    if request.tree.is_some() {
+        let message = format!("{:?} is in a directory tag, so it has no events", request.path);
+        return Err(HttpError::from_bad_request(message));
+    }
     // A signature permits only its own path, in which anyone who may write there could put a link.
     let is_signed = SignedUrl::parse(&uri).is_some();
     let client = if is_signed { client.refuse_links() } else { client };

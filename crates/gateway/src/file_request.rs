@@ -4,7 +4,7 @@ use axum::extract::{FromRequestParts, Path, Query};
 use axum::http::request::Parts;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use piecelog_client::{
-    Client, File, FileId, FileKey, GroupId, Result, VersionSelector, parse_selector,
+    Client, File, FileId, FileKey, GroupId, Result, TaggedTree, VersionSelector, parse_selector,
 };
 use piecelog_proto::gateway::VersionKey;
 use piecelog_proto::{ClusterId, format_error};
@@ -12,6 +12,7 @@ use serde::Deserialize;
 use serde::de::DeserializeOwned;
 
 use crate::error::{HttpError, HttpResult};
+use crate::restricted_sessions::Session;
 use crate::state::SharedState;
 
 const ESCAPED_IN_PATHS: &AsciiSet =
@@ -67,6 +68,8 @@ pub(crate) struct FileRequest {
     /// Takes precedence over `path`.
     pub(crate) key: Option<FileKey>,
     pub(crate) cluster_id: ClusterId,
+    /// Present if `path` is in a directory tag. For a file, `selector` is then its tagged version.
+    pub(crate) tree: Option<TaggedTree>,
 }
 
 #[derive(Deserialize)]
@@ -93,12 +96,19 @@ impl FromRequestParts<SharedState> for FileRequest {
             )
             .into());
         }
-        Ok(Self {
-            cluster_id,
-            path: format!("/{}", path.unwrap_or_default()),
-            selector: version.as_deref().map(parse_selector).transpose()?.unwrap_or_default(),
-            key: file.as_deref().map(parse_file_key).transpose()?,
-        })
+        let path = format!("/{}", path.unwrap_or_default());
+        let mut selector = version.as_deref().map(parse_selector).transpose()?.unwrap_or_default();
+        let key = file.as_deref().map(parse_file_key).transpose()?;
+        let Session { client, .. } = parts.extensions.get().expect("the request is authenticated");
+        let tree = if key.is_none() { client.find_tagged_path(&path).await? } else { None };
+        if tree.is_some() && version.is_some() {
+            let message = format!("{path:?} is in a directory tag, so it takes no version");
+            return Err(HttpError::from_bad_request(message));
+        }
+        if let Some(content) = tree.as_ref().and_then(|tree| tree.top().content) {
+            selector = VersionSelector::Number(content.version);
+        }
+        Ok(Self { cluster_id, path, selector, key, tree })
     }
 }
 
@@ -142,6 +152,9 @@ impl FileRequest {
         reads_tags: bool,
         operation: impl Fn(FileKey) -> F,
     ) -> Result<T> {
+        if let Some(tree) = &self.tree {
+            return operation(tree.get_file_version()?.0).await;
+        }
         let Some(key) = self.key else {
             return client.run_on_confirmed_path(&self.path, reads_tags, operation).await;
         };

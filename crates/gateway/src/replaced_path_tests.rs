@@ -49,6 +49,7 @@ fn run_scenario(scenario: impl AsyncFnOnce(&Client, SharedState, FileRequest)) {
             path: PATH.to_owned(),
             selector: VersionSelector::Latest,
             key: None,
+            tree: None,
             cluster_id: configs.client.cluster_id,
         };
         let state = Arc::new(GatewayState::new(client, Duration::from_secs(60), 100));

@@ -31,6 +31,7 @@ pub(crate) fn build_router(state: SharedState) -> Router {
         .route("/api/stat/", get(api::get_path_status))
         .route("/api/stat/{*path}", get(api::get_path_status))
         .route("/api/history/{*path}", get(api::list_versions))
+        .route("/api/tags/", get(api::list_tags))
         .route("/api/tags/{*path}", get(api::list_tags))
         .route("/api/fragments/{*path}", get(api::sample_fragments))
         .route("/api/events/{*path}", get(events::stream_events))

@@ -79,7 +79,7 @@ impl BufferedActor<'_> {
     /// Selects the latest version in any of the ways that must recall a delegation.
     async fn read_directly(&mut self, Handle { file, target }: &Handle) -> Result<()> {
         let (method, name) =
-            (self.rng.random_range(0..6), format!("tag-{}", generate_id(&mut self.rng)));
+            (self.rng.random_range(0..7), format!("tag-{}", generate_id(&mut self.rng)));
         let read = async {
             let latest = VersionSelector::Latest;
             let version = match method {
@@ -88,6 +88,15 @@ impl BufferedActor<'_> {
                 2 => file.pin(latest).await?.version(),
                 3 => file.pin_for(latest, Duration::from_secs(1)).await?.version(),
                 4 => file.add_tag(NewTag { name, ttl: None, replace: false }, latest).await?,
+                5 => {
+                    let Session { client, options: WorkloadOptions { directory, .. }, .. } =
+                        self.session;
+                    let tag = NewTag { name, ttl: Some(Duration::from_hours(1)), replace: false };
+                    let version = client.add_directory_tag(directory, tag).await?;
+                    let path =
+                        target.path.replacen(directory, &format!("{directory}@{version}"), 1);
+                    client.stat(&path).await?.version
+                }
                 _ => file.find_unlocked_version().await?.expect("the workload takes no lock"),
             };
             file.read_version(0, WHOLE_FILE_BYTES, VersionSelector::Number(version)).await

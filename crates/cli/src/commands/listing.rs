@@ -12,7 +12,7 @@ use crate::output::{escape_control_characters, format_size, format_table, format
 
 #[derive(Args)]
 pub struct StatCommand {
-    /// File or directory; a file may have a version selector
+    /// File or directory, optionally with a selector or in a directory tag
     #[arg(value_name = "PATH[@SELECTOR]")]
     path: String,
 }
@@ -27,6 +27,9 @@ impl StatCommand {
 fn write_status(formatter: &mut fmt::Formatter<'_>, status: &PathStatus) -> fmt::Result {
     writeln!(formatter, "path:     {}", escape_control_characters(&status.path))?;
     writeln!(formatter, "kind:     {}", status.kind)?;
+    if let Some(version) = status.tag_version {
+        writeln!(formatter, "tag:      version {version}")?;
+    }
     let Some(file) = &status.file else { return Ok(()) };
     writeln!(formatter, "version:  {}", file.version)?;
     writeln!(formatter, "size:     {} ({})", file.size, format_size(file.size))?;
@@ -37,7 +40,7 @@ fn write_status(formatter: &mut fmt::Formatter<'_>, status: &PathStatus) -> fmt:
 
 #[derive(Args)]
 pub struct ListCommand {
-    /// Directory or file
+    /// Directory or file, which may be in a directory tag
     #[arg(default_value = "/")]
     path: String,
     /// Also show the version, size and modification time of each file

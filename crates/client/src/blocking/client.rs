@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
 use piecelog_proto::ErrorKind::{InvalidArgument, PermissionDenied};
 use piecelog_proto::{ClusterId, Error, format_error};
@@ -12,8 +13,9 @@ use super::{File, Snapshot};
 use crate::config::load_config_again;
 use crate::observed_versions::ObservedVersions;
 use crate::{
-    ClientOptions, ClusterAccess, DirectoryEntry, EntryKind, FileKey, FileStatus, Observations,
-    Result, VersionSelector, describe_current_process, get_host_name,
+    ClientOptions, ClusterAccess, DirectoryEntry, DirectoryTag, EntryKind, FileKey, FileStatus,
+    NewTag, Observations, Result, TreeDifference, Version, VersionSelector,
+    describe_current_process, get_host_name,
 };
 
 /// A connection to a cluster. It closes when it and all of its files have been dropped.
@@ -130,6 +132,15 @@ impl Client {
         fn rename(source: &str, target: &str, replace: bool) -> ();
         fn remove(path: &str) -> ();
         fn create_directory(path: &str, exist_ok: bool) -> ();
+        fn add_directory_tag(path: &str, tag: NewTag) -> Version;
+        fn add_collective_directory_tag(
+            path: &str, tag: NewTag, rank: u32, rank_count: u32, timeout: Option<Duration>
+        ) -> Version;
+        fn remove_directory_tag(path: &str, name: &str) -> Version;
+        fn list_directory_tags(path: &str) -> Vec<DirectoryTag>;
+        fn diff_tree(old_path: &str, new_path: Option<&str>) -> Vec<TreeDifference>;
+        fn clone_tree(path: &str, target_path: &str) -> ();
+        fn restore_tree(path: &str, fence: bool) -> ();
     }
 
     /// See [`crate::Client::close`].

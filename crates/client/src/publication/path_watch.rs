@@ -31,7 +31,7 @@ impl Client {
         let timeout = timeout.unwrap_or(MAX_TIMEOUT).min(MAX_TIMEOUT);
         let end_time = Instant::now() + timeout;
         let wait = || async {
-            if path.contains('@')
+            if self.parse_tagged_location(path).is_some()
                 && let Some(tree) =
                     self.wait_for_tree(path, TreeSelection::InPath, Version(0), end_time).await?
             {

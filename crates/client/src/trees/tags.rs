@@ -13,7 +13,7 @@ use piecelog_rpc::CallError;
 use tokio::time::Instant;
 
 use crate::publication::{RESPONSE_ALLOWANCE, should_repeat_poll};
-use crate::{Client, MAX_TIMEOUT, TaggedTree, classify_failed_change};
+use crate::{Client, MAX_TIMEOUT, TaggedTree, TreeDifference, classify_failed_change};
 
 impl Client {
     /// Records the entries below the directory `path` and the latest version of each file, and returns
@@ -76,16 +76,32 @@ impl Client {
     /// Like [`Self::open_tagged_path`], but returns `None` if `path` has another form, or if an entry
     /// has the name with the `@`.
     pub async fn find_tagged_path(&self, path: &str) -> Result<Option<TaggedTree>> {
-        if !path.contains('@') {
-            return Ok(None);
-        }
-        let location = self.parse_location(path)?;
+        let Some(location) = self.parse_tagged_location(path) else { return Ok(None) };
         let tree = self.look_up_tagged(location, TreeSelection::InPath).await?;
         if path.ends_with('/') && tree.as_ref().is_some_and(|tree| !tree.top().inode.is_directory())
         {
             return Err(format_error!(NotADirectory, "{path:?} is not a directory"));
         }
         Ok(tree)
+    }
+
+    /// Runs [`TaggedTree::diff`] on the tagged `old_path`.
+    pub async fn diff_tree(
+        &self,
+        old_path: &str,
+        new_path: Option<&str>,
+    ) -> Result<Vec<TreeDifference>> {
+        self.open_tagged_path(old_path).await?.diff(new_path).await
+    }
+
+    /// Runs [`TaggedTree::clone_to`] on the tagged `path`.
+    pub async fn clone_tree(&self, path: &str, target_path: &str) -> Result<()> {
+        self.open_tagged_path(path).await?.clone_to(target_path).await
+    }
+
+    /// Runs [`TaggedTree::restore`] on the tagged `path`.
+    pub async fn restore_tree(&self, path: &str, fence: bool) -> Result<()> {
+        self.open_tagged_path(path).await?.restore(fence).await
     }
 
     /// Waits until `selector` selects a tag of the directory `path` with at least `min_version`, or
@@ -102,6 +118,12 @@ impl Client {
         require_tree(self.wait_for_tree(path, tree, min_version, end_time).await?, path)
     }
 
+    /// Returns `None` if `path` cannot be in a directory tag. The selector of a file may make the last
+    /// name too long for a path.
+    pub(crate) fn parse_tagged_location(&self, path: &str) -> Option<Location> {
+        path.contains('@').then(|| self.parse_location(path).ok()).flatten()
+    }
+
     /// Returns the tagged entry at `location`, whose lookup among the live entries has given `error`.
     /// If `location` names no tag, it returns that error.
     pub(crate) async fn fall_back_to_tag(
@@ -112,7 +134,13 @@ impl Client {
         if error.kind != ErrorKind::NotFound || !location.path.as_str().contains('@') {
             return Err(error);
         }
-        Box::pin(self.look_up_tagged(location.clone(), TreeSelection::InPath)).await?.ok_or(error)
+        match Box::pin(self.look_up_tagged(location.clone(), TreeSelection::InPath)).await {
+            // The `@` may be part of a name that does not exist yet.
+            Err(failure) if failure.kind == ErrorKind::VersionNotFound => {
+                Err(format_error!(NotFound, "{error}, and {failure}"))
+            }
+            tree => tree?.ok_or(error),
+        }
     }
 
     pub(crate) async fn wait_for_tree(

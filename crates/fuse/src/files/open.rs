@@ -99,7 +99,7 @@ impl Files {
             self.kernel.require_read_guard()?;
         }
         let handle = self.opens.allocate_handle();
-        let is_linked = || self.names.is_linked(node.entry.id, &node.key);
+        let is_linked = || node.tagged.is_some() || self.names.is_linked(node.entry.id, &node.key);
         let hold = match is_new {
             true => Some(self.held_files.add_hold(key)?),
             false => is_snapshot.then(|| self.held_files.defer_hold(key, is_linked)).flatten(),
@@ -113,7 +113,7 @@ impl Files {
             let (file, selector) =
                 (self.client.attach_file(key, 0), node.selector.clone().unwrap_or_default());
             let reported = node.reported_status.filter(|_| first_open.is_none());
-            if !is_deferred && reported.is_some() {
+            if !is_deferred && reported.is_some() && node.tagged.is_none() {
                 // The file may have been deleted before its hold, and the open may need no pin.
                 file.stat().await.map_err(convert_error)?;
             }

@@ -24,6 +24,9 @@ pub(crate) async fn describe_snapshot(
 impl Files {
     pub(crate) async fn fetch_status(&self, node: &Node) -> Result<VersionStatus> {
         let EntryKind::File(key) = node.entry.kind else { return Ok(VersionStatus::default()) };
+        if let Some(status) = node.find_tagged_status() {
+            return Ok(status);
+        }
         let selector = node.selector.clone().unwrap_or_default();
         if selector == VersionSelector::Latest {
             return Ok(self.client.stat_key(key).await.map_err(convert_error)?.into());

@@ -61,7 +61,9 @@ pub(crate) fn build_attributes(node: &Node, status: VersionStatus) -> FileAttr {
     let changed = changed_unix_ms.map_or(modified, ModificationTime::from_unix_ms);
     let time = convert_from_unix_ns(match node.selector {
         // A rename onto the name changes the content of a selector too.
-        Some(VersionSelector::Number(_) | VersionSelector::Tag(_)) => changed.unix_ns,
+        Some(VersionSelector::Number(_) | VersionSelector::Tag(_)) if node.tagged.is_none() => {
+            changed.unix_ns
+        }
         _ if modified.version == status.version => modified.unix_ns,
         _ => ModificationTime::from_unix_ms(status.commit_unix_ms).unix_ns,
     });

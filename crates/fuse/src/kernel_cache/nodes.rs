@@ -8,7 +8,9 @@ use std::any::Any;
 use std::sync::{Arc, Weak};
 
 use fuser::{Errno, INodeNo};
-use piecelog_client::{EntryKey, EntryKind, FileKey, Inode, InodeId, VersionSelector};
+use piecelog_client::{
+    EntryKey, EntryKind, FileKey, FileStatus, Inode, InodeId, TaggedEntry, TreeKey, VersionSelector,
+};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
@@ -29,6 +31,8 @@ pub(crate) struct Node {
     pub(crate) entry: Inode,
     /// Present for the read-only names `NAME@SELECTOR` and `NAME@`. The latter has `Latest`.
     pub(crate) selector: Option<VersionSelector>,
+    /// Present at and below `DIRECTORY@SELECTOR`. `selector` is then a number.
+    pub(crate) tagged: Option<Arc<TaggedNode>>,
     /// Whether the node of a tag has the `st_ino` of its version instead of that of the tag.
     pub(crate) needs_version_number: bool,
     /// The first of the current opens of the node.
@@ -52,12 +56,21 @@ pub(crate) struct Node {
     pub(crate) min_sizes: FxHashMap<u32, u64>,
 }
 
+#[derive(Serialize, Deserialize)]
+pub(crate) struct TaggedNode {
+    pub(crate) tree: TreeKey,
+    /// Differs between the names of one tree, because the kernel allows a directory only one.
+    pub(crate) view: u64,
+    pub(crate) entry: TaggedEntry,
+}
+
 impl Node {
     pub(crate) fn new(key: EntryKey, entry: Inode) -> Self {
         Self {
             key,
             entry,
             selector: None,
+            tagged: None,
             needs_version_number: false,
             first_open: None,
             reported_status: None,
@@ -72,6 +85,11 @@ impl Node {
 
     pub(crate) fn new_root() -> Self {
         Self::new(EntryKey::new(InodeId::ROOT, ""), Inode::new_root(0))
+    }
+
+    /// Returns the attributes of a file of a directory tag.
+    pub(crate) fn find_tagged_status(&self) -> Option<VersionStatus> {
+        Some(FileStatus::from(self.tagged.as_ref()?.entry.content?).into())
     }
 
     pub(crate) fn find_first_open(&self) -> Option<Arc<dyn NodeOpen>> {

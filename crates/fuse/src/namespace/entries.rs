@@ -27,15 +27,25 @@ pub(crate) struct ChildEntry {
     pub(crate) location: Location,
 }
 
-impl Namespace {
-    pub(crate) fn locate_child(&self, parent: INodeNo, name: &OsStr) -> Result<ChildEntry> {
+impl ChildEntry {
+    fn new(directory: &Node, name: &OsStr) -> Result<Self> {
         if name.len() > MAX_NAME_BYTES {
             return Err(Errno::ENAMETOOLONG);
         }
-        let (directory, name) =
-            (self.kernel.get_node(parent)?.entry.id, name.to_str().ok_or(Errno::EILSEQ)?);
+        let (directory, name) = (directory.entry.id, name.to_str().ok_or(Errno::EILSEQ)?);
         let location = Location::from_name(directory, name).map_err(convert_error)?;
-        Ok(ChildEntry { key: EntryKey::new(directory, name), location })
+        Ok(Self { key: EntryKey::new(directory, name), location })
+    }
+}
+
+impl Namespace {
+    /// Returns an entry that a request changes.
+    pub(crate) fn locate_child(&self, parent: INodeNo, name: &OsStr) -> Result<ChildEntry> {
+        let directory = self.kernel.get_node(parent)?;
+        if directory.tagged.is_some() {
+            return Err(Errno::EROFS);
+        }
+        ChildEntry::new(&directory, name)
     }
 
     pub(crate) async fn look_up_name(
@@ -44,8 +54,17 @@ impl Namespace {
         parent: INodeNo,
         name: &OsStr,
     ) -> Result<EntryResponse> {
-        let child = self.locate_child(parent, name)?;
-        let mut node = self.find_node(&child).await?;
+        let directory = self.kernel.get_node(parent)?;
+        let child = ChildEntry::new(&directory, name)?;
+        if let Some(tagged) = &directory.tagged {
+            return Box::pin(self.look_up_tagged_child(tagged, child.key)).await;
+        }
+        let mut node = match self.find_node(&child).await {
+            Err(Errno::ENOENT) if child.key.name.contains('@') => {
+                return Box::pin(self.look_up_tree(child)).await;
+            }
+            node => node?,
+        };
         loop {
             let is_held = self.hold_if_retried(&node).await?;
             if !is_held && node.selector.is_none() {

@@ -7,7 +7,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use fuser::{Errno, INodeNo, XattrFlags};
 use piecelog_proto::namespace::{
-    ACCESS_ACL_NAME, DEFAULT_ACL_NAME, ExtendedAttributeChange, InodeDetails, NamespaceChange,
+    ACCESS_ACL_NAME, DEFAULT_ACL_NAME, ExtendedAttributeChange, Inode, InodeDetails,
+    NamespaceChange,
 };
 
 use crate::caller::helper_threads::is_own_thread;
@@ -20,7 +21,7 @@ const FILE_KEY_NAME: &str = "user.piecelog.file_key";
 impl Namespace {
     pub(crate) async fn read_link(&self, number: INodeNo) -> Result<PathBuf> {
         let node = self.kernel.get_node(number)?;
-        let details = self.files.names.get_details(&node.entry).await.map_err(convert_error);
+        let details = self.fetch_details(number, &node.entry).await;
         let details = details.map_err(|error| self.request_new_lookup(&node, error))?;
         details.link_target.as_ref().map(PathBuf::from).ok_or(Errno::EINVAL)
     }
@@ -96,9 +97,18 @@ impl Namespace {
         Ok(())
     }
 
+    /// `inode` is that of the node `number`.
+    async fn fetch_details(&self, number: INodeNo, inode: &Inode) -> Result<Arc<InodeDetails>> {
+        let tagged = self.kernel.nodes.lock().get_node(number)?.tagged.clone();
+        match tagged {
+            Some(tagged) => Ok(tagged.entry.details.clone().into()),
+            None => self.files.names.get_details(inode).await.map_err(convert_error),
+        }
+    }
+
     async fn fetch_extended_attributes(&self, number: INodeNo) -> Result<Arc<InodeDetails>> {
         let inode = self.fetch_inode(number).await?;
-        match self.files.names.get_details(&inode).await.map_err(convert_error) {
+        match self.fetch_details(number, &inode).await {
             Err(Errno::ENOENT) => Ok(Arc::default()),
             result => result,
         }

@@ -24,7 +24,10 @@ impl Namespace {
     /// The kernel resolves `..` from its cache. A directory that another machine has moved to another
     /// parent therefore gives `ESTALE`, until a lookup of its new path has corrected that cache.
     pub(crate) async fn fetch_inode(&self, number: INodeNo) -> Result<Inode> {
-        let Node { entry, key, .. } = self.kernel.get_node(number)?;
+        let Node { entry, key, tagged, .. } = self.kernel.get_node(number)?;
+        if tagged.is_some() {
+            return Ok(entry);
+        }
         let result = self.files.names.get_child(entry.id, &key).await.map_err(convert_error);
         let Node { entry, key, .. } = self.kernel.get_node(number)?;
         match result {

@@ -13,7 +13,11 @@ pub(crate) type Listing = Vec<(String, INodeNo, FileType)>;
 
 impl Namespace {
     pub(crate) async fn list_directory(&self, number: INodeNo) -> Result<Listing> {
-        let id = self.kernel.get_node(number)?.entry.id;
+        let node = self.kernel.get_node(number)?;
+        if let Some(tagged) = &node.tagged {
+            return self.list_tagged_directory(&node, tagged).await;
+        }
+        let id = node.entry.id;
         let (directory, entries) =
             self.files.names.list_directory(id).await.map_err(convert_error)?;
         let directories = [(".", id), ("..", directory.parent.unwrap_or(id))]

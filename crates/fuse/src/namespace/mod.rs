@@ -11,6 +11,7 @@ pub(crate) mod lookup_retries;
 pub(crate) mod open_permissions;
 pub(crate) mod recreated_files;
 pub(crate) mod statistics;
+pub(crate) mod tagged_entries;
 
 use std::sync::Arc;
 use std::time::Instant;

@@ -1,0 +1,84 @@
+"""`DIRECTORY@SELECTOR/PATH` in programs that know nothing of versions."""
+
+import errno
+import fcntl
+import os
+import subprocess
+from pathlib import Path
+
+import pytest
+
+
+def test_a_tag_equals_a_copy_from_before_the_live_files_were_removed(
+    start_mount, client, directory, tmp_path
+):
+    def describe_entries(path):
+        command = ["find", ".", "-printf", r"%p %y %m %n %T@ %l\n"]
+        return sorted(subprocess.check_output(command, cwd=path).splitlines())
+
+    live = start_mount().path / directory[1:]
+    (live / "tiles").mkdir(parents=True)
+    (live / "tiles/0").write_bytes(os.urandom(3_000_000))
+    (live / "tiles/link").symlink_to("0")
+    (live / "hard").hardlink_to(live / "tiles/0")
+    os.setxattr(live / "hard", "user.units", b"K")
+    os.utime(live / "hard", (1e9, 1e9))
+    (live / "tiles").chmod(0o750)
+    subprocess.check_call(["cp", "-a", live, tmp_path / "copy"])
+    expected = describe_entries(live)
+    client.add_directory_tag(directory, "step-1")
+    subprocess.check_call(["rm", "-r", live / "tiles", live / "hard"])
+    with pytest.raises(OSError, match="not empty"):
+        live.rmdir()
+
+    tagged = Path(f"{live}@step-1")
+    assert describe_entries(tagged) == expected
+    subprocess.check_call(["diff", "-r", tagged, tmp_path / "copy"])
+    assert os.getxattr(tagged / "tiles/0", "user.units") == b"K"
+    assert all(entry.inode() == entry.stat().st_ino for entry in os.scandir(tagged))
+    with open(tagged / "hard", "rb") as stream:
+        fcntl.flock(stream, fcntl.LOCK_SH)
+        assert os.fstat(stream.fileno()).st_size == len(stream.read()) == 3_000_000
+    assert not (tagged / "absent").exists() and not Path(f"{live}@step-2").exists()
+
+
+def test_no_change_below_a_tag_reaches_the_live_directory(path, client, directory):
+    path.write_bytes(b"data")
+    client.add_directory_tag(directory, "step-1")
+    tagged, status = Path(f"{path.parent}@step-1"), path.stat()
+    for change in [
+        lambda: (tagged / "grid").write_bytes(b"other"),
+        lambda: (tagged / "new").touch(),
+        lambda: (tagged / "new").mkdir(),
+        lambda: (tagged / "grid").unlink(),
+        lambda: (tagged / "grid").chmod(0o600),
+        lambda: (tagged / "grid").rename(path.with_name("moved")),
+        lambda: path.rename(tagged / "moved"),
+        lambda: os.truncate(tagged / "grid", 0),
+        lambda: os.setxattr(tagged, "user.units", b"K"),
+        lambda: tagged.chmod(0o700),
+    ]:
+        with pytest.raises(OSError) as failure:
+            change()
+        assert failure.value.errno == errno.EROFS
+    assert os.listdir(path.parent) == ["grid"] and path.stat() == status
+
+
+def test_an_open_directory_holds_one_resolution_of_a_pattern(path, client, directory):
+    def read_file():
+        with open("grid", "rb", opener=lambda *call: os.open(*call, dir_fd=descriptor)) as stream:
+            return stream.read()
+
+    path.write_bytes(b"first")
+    client.add_directory_tag(directory, "step-1")
+    descriptor = os.open(f"{path.parent}@step-*", os.O_RDONLY)
+    try:
+        path.write_bytes(b"second")
+        client.add_directory_tag(directory, "step-2")
+        assert Path(f"{path.parent}@step-*/grid").read_bytes() == b"second"
+        assert Path(f"{path.parent}@step-1/grid").read_bytes() == read_file() == b"first"
+        client.remove_directory_tag(directory, "step-1")
+        with pytest.raises(OSError, match="Stale"):
+            read_file()
+    finally:
+        os.close(descriptor)
