@@ -133,7 +133,10 @@ impl LogGroup {
         let on_completion = |result: Result<_, _>| on_result(result.flatten());
         match urgency {
             Urgency::Immediate => self.replica.propose(command, on_completion),
-            Urgency::Paced => self.replica.propose_paced(command, on_completion),
+            Urgency::Paced => {
+                piecelog_runtime::record_paced_request();
+                self.replica.propose_paced(command, on_completion);
+            }
         }
     }
 }

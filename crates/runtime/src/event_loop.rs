@@ -13,6 +13,17 @@ use crate::{Environment, Task};
 
 thread_local! {
     static CURRENT_INDEX: Cell<Option<usize>> = const { Cell::new(None) };
+    static PACED_REQUEST_COUNT: Cell<u64> = const { Cell::new(0) };
+}
+
+/// Records that a request of the calling loop waits for those of other clients anyway. While most
+/// requests do, the loop wakes only every 0.5 ms, and receives several of them at a time.
+pub fn record_paced_request() {
+    PACED_REQUEST_COUNT.set(PACED_REQUEST_COUNT.get() + 1);
+}
+
+pub(crate) fn take_paced_request_count() -> u64 {
+    PACED_REQUEST_COUNT.take()
 }
 
 pub(crate) fn get_current_index() -> Option<usize> {

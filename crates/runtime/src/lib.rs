@@ -19,6 +19,7 @@ mod throttle;
 pub mod watch;
 
 pub use environment::{Environment, Platform};
+pub use event_loop::record_paced_request;
 pub use file_range::{DataSource, FileRange};
 pub use file_system::{
     DiskSpace, File, FileMetadata, FileSystem, OpenMode, Writeback, is_out_of_resources,

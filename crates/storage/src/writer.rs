@@ -14,7 +14,7 @@ use std::{io, iter};
 
 use parking_lot::Mutex;
 use piecelog_proto::{RpcError, format_error};
-use piecelog_runtime::{Environment, Task};
+use piecelog_runtime::{Environment, Task, record_paced_request};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -94,6 +94,9 @@ impl Writers {
             Ok(index) => {
                 let queue = &mut queues[index];
                 queue.disk.consume_free_bytes(compute_disk_bytes(&piece, &queue.disk.options));
+                if queue.is_paced {
+                    record_paced_request();
+                }
                 let loop_index = shared.environment.get_event_loop_index();
                 let put = Put { cause, completion, loop_index, arrival_time };
                 shared.submit_job(queue, index, Job::Put(piece, put));
@@ -141,6 +144,7 @@ impl Shared {
         loop {
             let queued_bytes = {
                 let queue = &mut self.queues.lock()[index];
+                queue.is_paced = writer.pacer.has_many_clients();
                 if !queue.has_jobs() {
                     return queue.idle_writer = Some(writer);
                 }

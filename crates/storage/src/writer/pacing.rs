@@ -11,8 +11,8 @@ use piecelog_proto::PieceId;
 use rustc_hash::FxBuildHasher;
 use tokio::time::Instant;
 
-/// Timers fire on whole milliseconds, so paced batches start about 1 ms apart.
-const MIN_BATCH_INTERVAL: Duration = Duration::from_micros(500);
+/// Timers fire on whole milliseconds, so one paced batch starts in each millisecond.
+const MIN_BATCH_INTERVAL: Duration = Duration::from_micros(1);
 /// The fixed cost of a batch of this size is small, so it starts at once.
 const FULL_BATCH_BYTES: u64 = 512 << 10;
 const SAMPLE_PUT_COUNT: u32 = 64;
@@ -39,15 +39,18 @@ impl BatchPacer {
         }
     }
 
+    pub fn has_many_clients(&self) -> bool {
+        self.has_many_clients
+    }
+
     pub fn record_start(&mut self) {
         self.last_start_time = Some(Instant::now());
     }
 
-    /// Returns the time until which a batch of `byte_count` must wait, if it must.
+    /// Returns the deadline of the timer that a batch of `byte_count` must wait for, if it must.
     pub fn find_start_time(&self, byte_count: u64) -> Option<Instant> {
         let start_time = self.last_start_time? + MIN_BATCH_INTERVAL;
-        (self.has_many_clients && byte_count < FULL_BATCH_BYTES && start_time > Instant::now())
-            .then_some(start_time)
+        (self.has_many_clients && byte_count < FULL_BATCH_BYTES).then_some(start_time)
     }
 }
 
@@ -80,7 +83,17 @@ mod tests {
             assert_eq!(measure_paced_percent(&mut pacer, lease_count, 40_000), 0);
         }
         assert_eq!(measure_paced_percent(&mut pacer, 12_000, FULL_BATCH_BYTES), 0);
-        tokio::time::advance(MIN_BATCH_INTERVAL).await;
-        assert_eq!(pacer.find_start_time(40_000), None);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn one_paced_batch_starts_in_each_millisecond() {
+        let mut pacer = BatchPacer { has_many_clients: true, ..BatchPacer::default() };
+        for (pause_ms, expected_ms) in [(0, 1), (0, 1), (1, 0), (5, 0), (0, 1)] {
+            pacer.record_start();
+            tokio::time::advance(Duration::from_millis(pause_ms)).await;
+            let arrival_time = Instant::now();
+            tokio::time::sleep_until(pacer.find_start_time(40_000).unwrap()).await;
+            assert_eq!(arrival_time.elapsed(), Duration::from_millis(expected_ms));
+        }
     }
 }

@@ -64,6 +64,8 @@ pub(super) struct Queue {
     failure_time: Option<Instant>,
     /// Set by every put, and cleared by the check for idle writers.
     pub has_recent_put: bool,
+    /// Whether the writer spaces its batches.
+    pub is_paced: bool,
     /// `None` while `task` runs the writer.
     pub idle_writer: Option<Box<Writer>>,
     pub task: Option<Task>,
@@ -78,6 +80,7 @@ impl Queue {
             queued_bytes: 0,
             failure_time: None,
             has_recent_put: false,
+            is_paced: false,
             idle_writer: Some(Box::new(writer)),
             task: None,
         }
