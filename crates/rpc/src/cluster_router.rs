@@ -53,7 +53,8 @@ struct Shared {
     relays: ChosenRelays,
     detours: Detours,
     last_refresh_time: Mutex<Option<Instant>>,
-    last_poll_time: Mutex<Instant>,
+    /// The time of the last poll, and the share of the longest interval that precedes the next.
+    last_poll: Mutex<(Instant, f64)>,
     /// A longer lease timeout that has been replaced, and when.
     replaced_lease_timeout: Mutex<Option<(Duration, Instant)>>,
 }
@@ -62,6 +63,7 @@ impl ClusterRouter {
     /// Starts with the empty map. A client then calls [`Self::fetch_first_map`].
     pub fn new(pool: ConnectionPool) -> Self {
         let shared = Shared {
+            last_poll: Mutex::new(start_poll_interval(&pool)),
             pool,
             map: watch::Sender::default(),
             moved_nodes: MovedNodes::default(),
@@ -71,7 +73,6 @@ impl ClusterRouter {
             relays: ChosenRelays::default(),
             detours: Detours::default(),
             last_refresh_time: Mutex::default(),
-            last_poll_time: Mutex::new(Instant::now()),
             replaced_lease_timeout: Mutex::default(),
         };
         Self(Arc::new(shared), Arc::default())
@@ -133,9 +134,9 @@ impl ClusterRouter {
     /// at least twice per timeout, which is also how a writing client finds new storage groups.
     pub fn poll_lease_timeout(&self) -> Duration {
         let timeout = self.get_map().settings.lease_timeout;
-        let mut last_poll_time = self.0.last_poll_time.lock();
-        if last_poll_time.elapsed() >= MAX_POLL_INTERVAL.min(timeout / 2) {
-            *last_poll_time = Instant::now();
+        let mut last_poll = self.0.last_poll.lock();
+        if last_poll.0.elapsed() >= MAX_POLL_INTERVAL.min(timeout / 2).mul_f64(last_poll.1) {
+            *last_poll = start_poll_interval(&self.0.pool);
             let addresses = self.0.pool.list_connected_addresses();
             let address = addresses.get(self.choose_index(addresses.len())).cloned();
             self.request_map_refresh(
@@ -342,6 +343,12 @@ impl ClusterRouter {
     pub(crate) fn choose_index(&self, count: usize) -> usize {
         self.0.pool.environment().generate_random() as usize % count.max(1)
     }
+}
+
+/// The share is random, because the clients of a job start together, and a new map costs handshakes.
+fn start_poll_interval(pool: &ConnectionPool) -> (Instant, f64) {
+    let fraction = pool.environment().generate_random() as f64 / u64::MAX as f64;
+    (Instant::now(), 0.5 + fraction / 2.0)
 }
 
 fn get_refresh_interval(source: Option<&Endpoint>) -> Duration {
