@@ -23,6 +23,7 @@ Each entry has a problem, the options with their numbers, and the choice.
 - [Conclusive checks of histories](decisions/conclusive-checks.md)
 - [Releasing the dead parts of pieces](decisions/dead-chunks.md)
 - [Detours to an unreachable leader](decisions/detours.md)
+- [Requests during an election or an overload](decisions/leader-watches.md)
 - [Erasure coding: the code and the client](decisions/erasure-coding.md)
 - [Event loops, and one buffer per thread](decisions/event-loops.md)
 - [The MPI-IO layer, and xarray URLs](decisions/mpi-io-layer.md)
@@ -86,6 +87,7 @@ Each entry has a problem, the options with their numbers, and the choice.
 - [Large clusters before format version 4](measurements/earlier-large-clusters.md)
 - [Performance before format version 4](measurements/earlier-performance.md)
 - [The data plane on separate machines](measurements/data-plane-on-machines.md)
+- [The full load](measurements/full-load.md)
 - [The speed of format version 4](measurements/format-4-speed.md)
 - [Scaling to 12,000 clients](measurements/scale.md)
 - [Where the time goes at full size](measurements/where-the-time-goes.md)
