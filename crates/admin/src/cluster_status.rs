@@ -9,7 +9,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use piecelog_client::Client;
 use piecelog_proto::cluster::{
-    ClusterMap, NodeInfo, QUORUM_COUNT, RedundancyScheme, StorageGroup, StorageMembership,
+    ClusterMap, NodeInfo, RedundancyScheme, StorageGroup, StorageMembership, compute_majority,
 };
 use piecelog_proto::disks::LogDiskFault;
 use piecelog_proto::log::LogGroupStatus;
@@ -95,6 +95,8 @@ pub struct RaftGroupStatus {
     pub members: Vec<String>,
     /// The number of voters that the leader reports, or 0 without a leader.
     pub voter_count: usize,
+    /// A majority of the voters in the cluster map, or of those that the leader reports if they are fewer.
+    pub quorum_count: usize,
     /// The number of members that answered and may vote.
     pub available_member_count: usize,
     /// The number of available members that have caught up, and whose disks all others know.
@@ -202,7 +204,7 @@ impl ClusterStatus {
         }
         let raft_groups = map.raft_groups.iter().filter(|(id, _)| map.forming_group != Some(**id));
         let raft_groups: Vec<_> =
-            raft_groups.map(|(&id, members)| RaftGroupStatus::new(id, members, &nodes)).collect();
+            raft_groups.map(|(&id, _)| RaftGroupStatus::new(id, map, &nodes)).collect();
         let storage_groups = map.storage_groups.iter();
         let storage_groups: Vec<_> =
             storage_groups.map(|(&id, group)| StorageGroupStatus::new(id, group, &nodes)).collect();
@@ -304,8 +306,8 @@ impl SpaceStatus {
 }
 
 impl RaftGroupStatus {
-    fn new(id: GroupId, member_ids: &[NodeId], nodes: &[NodeStatus]) -> Self {
-        let members = nodes.iter().filter(|node| member_ids.contains(&node.id));
+    fn new(id: GroupId, map: &ClusterMap, nodes: &[NodeStatus]) -> Self {
+        let members = nodes.iter().filter(|node| map.raft_groups[&id].contains(&node.id));
         let replicas = members.clone().filter_map(|node| Some((node, node.find_replica(id)?)));
         let replicas = Vec::from_iter(replicas.filter(|(_, replica)| !replica.is_diverged));
         let term = replicas.iter().map(|(_, replica)| replica.term).max().unwrap_or_default();
@@ -318,12 +320,15 @@ impl RaftGroupStatus {
                 && !node.log_disk_fault.is_some_and(LogDiskFault::is_hung)
         });
         let logs = members.clone().flat_map(|node| &node.logs).filter(|log| log.group == id);
+        let voter_count = leader.map(|(_, replica)| replica.voters.len());
+        let recorded_count = map.list_voters(id).len();
         Self {
             id,
             leader: leader.map(|(node, _)| node.name.clone()),
             term,
             members: members.map(|node| node.name.clone()).collect(),
-            voter_count: leader.map_or(0, |(_, replica)| replica.voters.len()),
+            voter_count: voter_count.unwrap_or(0),
+            quorum_count: compute_majority(voter_count.unwrap_or(usize::MAX).min(recorded_count)),
             available_member_count: available.clone().count(),
             caught_up_member_count: available
                 .filter(|(_, replica)| replica.is_caught_up && replica.is_witnessed_by_all)
@@ -333,7 +338,7 @@ impl RaftGroupStatus {
     }
 
     pub fn is_available(&self) -> bool {
-        self.leader.is_some() && self.available_member_count >= QUORUM_COUNT.min(self.voter_count)
+        self.leader.is_some() && self.available_member_count >= self.quorum_count
     }
 }
 

@@ -4,7 +4,7 @@ use std::cmp::Ordering;
 use std::collections::BTreeSet;
 
 use piecelog_proto::GroupId;
-use piecelog_proto::cluster::{QUORUM_COUNT, RedundancyScheme};
+use piecelog_proto::cluster::RedundancyScheme;
 
 use crate::{NodeStatus, RaftGroupStatus, StorageGroupStatus};
 
@@ -45,7 +45,8 @@ fn is_needed_for_writes(name: &String, groups: &[StorageGroupStatus]) -> bool {
 }
 
 fn add_raft_risks(risks: &mut Vec<String>, groups: &[RaftGroupStatus]) {
-    let at_risk = groups.iter().filter(|group| group.available_member_count == QUORUM_COUNT);
+    let at_risk =
+        groups.iter().filter(|group| group.available_member_count == group.quorum_count.max(2));
     let (root, logs): (Vec<_>, Vec<_>) = at_risk.partition(|group| group.id == GroupId::ROOT);
     if !root.is_empty() {
         risks.push(

@@ -1,7 +1,7 @@
 //! Describes what is wrong with a cluster, and what an operator can do about it.
 
 use piecelog_proto::GroupId;
-use piecelog_proto::cluster::{ClusterSettings, FULL_INDEX_SHARE, NodeState, REPLICA_COUNT};
+use piecelog_proto::cluster::{ClusterSettings, FULL_INDEX_SHARE, MIN_VOTER_COUNT, NodeState};
 use piecelog_proto::consensus::ReplicaStatus;
 use piecelog_proto::disks::LogDiskFault;
 
@@ -24,7 +24,7 @@ pub(crate) fn list_problems(
         problems.extend(describe_missing_heartbeats(node, raft_groups));
         problems.extend(describe_lagging_replicas(node, nodes, raft_groups));
     }
-    add_raft_problems(&mut problems, raft_groups);
+    add_raft_problems(&mut problems, settings, raft_groups);
     problems.extend(describe_full_indexes(settings, raft_groups));
     add_storage_problems(&mut problems, storage_groups);
     problems.extend(describe_pending_conversion(nodes, storage_groups));
@@ -214,7 +214,11 @@ fn list_lagging_groups<'a>(
     })
 }
 
-fn add_raft_problems(problems: &mut Vec<String>, groups: &[RaftGroupStatus]) {
+fn add_raft_problems(
+    problems: &mut Vec<String>,
+    settings: &ClusterSettings,
+    groups: &[RaftGroupStatus],
+) {
     let unavailable = groups.iter().filter(|group| !group.is_available()).map(|group| group.id);
     let (root, logs): (Vec<_>, Vec<_>) = unavailable.partition(|&id| id == GroupId::ROOT);
     if !root.is_empty() {
@@ -231,8 +235,12 @@ fn add_raft_problems(problems: &mut Vec<String>, groups: &[RaftGroupStatus]) {
                 .into(),
         ),
         (
-            2..REPLICA_COUNT,
-            format!("with fewer than {REPLICA_COUNT} voters tolerate no failure of a voter"),
+            2..MIN_VOTER_COUNT,
+            format!("with fewer than {MIN_VOTER_COUNT} voters tolerate no failure of a voter"),
+        ),
+        (
+            MIN_VOTER_COUNT..settings.log_replica_count,
+            format!("have yet to get {} voters", settings.log_replica_count),
         ),
     ] {
         let incomplete = groups.iter().filter(|group| voter_counts.contains(&group.voter_count));

@@ -22,6 +22,6 @@ pub fn create_node_info(number: u64, domain_count: u64) -> NodeInfo {
 pub fn create_map(node_count: u64, domain_count: u64) -> ClusterMap {
     let nodes = (1..=node_count).map(|id| (NodeId(id), create_node_info(id, domain_count)));
     let mut map = ClusterMap { version: 1, nodes: nodes.collect(), ..ClusterMap::default() };
-    map.raft_groups = place_initial_groups(&map, 8);
+    place_initial_groups(&mut map, 8);
     map
 }

@@ -22,7 +22,7 @@ use piecelog_proto::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::validation::{validate_role_counts, validate_settings};
+use crate::validation::{validate_log_nodes, validate_role_counts, validate_settings};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum MembershipCommand {
@@ -152,6 +152,11 @@ impl Membership {
             MembershipCommand::DropNodes(nodes) => self.drop_nodes(|id| nodes.contains(id)),
             MembershipCommand::SetSettings(settings) => {
                 validate_settings(&settings)?;
+                if settings.log_replica_count > self.map.settings.log_replica_count {
+                    let nodes = self.map.nodes.values();
+                    let active = nodes.filter(|info| info.state == NodeState::Active);
+                    validate_log_nodes(active, settings.log_replica_count)?;
+                }
                 self.update_map(|map| map.settings = settings);
             }
             MembershipCommand::BeginVoterChange { group, voters } => {
@@ -276,6 +281,7 @@ impl Membership {
             let others = self.map.nodes.iter().filter(|&(&other, _)| other != node);
             let active = others.filter(|(_, info)| info.state == NodeState::Active);
             validate_role_counts(active.map(|(_, info)| info.roles))?;
+            self.validate_voter_drain(node)?;
         }
         if is_replay && old.is_draining() && new.is_draining() {
             // Later commands name map versions, and the old map did not show this change.
@@ -299,6 +305,9 @@ impl Membership {
 
     fn begin_voter_change(&mut self, group: GroupId, voters: Vec<NodeId>) {
         self.update_map(|map| {
+            if voters.len() < map.list_voters(group).len() {
+                map.shrinking_groups.insert(group);
+            }
             let hosts = get_hosts(map, group);
             let new_hosts: Vec<_> = voters.iter().filter(|voter| !hosts.contains(voter)).collect();
             hosts.extend(new_hosts);
@@ -313,7 +322,7 @@ impl Membership {
             && change.get().map_version == map_version
         {
             let voters = change.remove().voters;
-            self.update_map(|map| map.raft_groups.insert(group, voters));
+            self.update_map(|map| map.set_voters(group, voters));
         }
     }
 }

@@ -2,9 +2,13 @@
 
 use std::time::Duration;
 
-use piecelog_proto::cluster::{ClusterSettings, NodeRoles, REPLICA_COUNT};
+use piecelog_proto::cluster::{
+    ClusterSettings, MAX_VOTER_COUNT, MIN_VOTER_COUNT, NodeInfo, NodeRoles, REPLICA_COUNT,
+};
 use piecelog_proto::limits::MAX_NAME_BYTES;
 use piecelog_proto::{Result, require};
+
+use crate::voter_placement::compute_min_site_excess;
 
 const MIN_TIMEOUT: Duration = Duration::from_millis(100);
 const MAX_DURATION: Duration = Duration::from_secs(10 * 365 * 24 * 3600);
@@ -33,6 +37,32 @@ pub fn validate_settings(settings: &ClusterSettings) -> Result<()> {
     }
     let max_index_bytes = settings.max_index_bytes;
     require!(max_index_bytes >= 1 << 20, "max_index_size {max_index_bytes} must be at least 1 MiB");
+    let voter_count = settings.log_replica_count;
+    require!(
+        [MIN_VOTER_COUNT, MAX_VOTER_COUNT].contains(&voter_count),
+        "log_replicas {voter_count} must be {MIN_VOTER_COUNT} or {MAX_VOTER_COUNT}"
+    );
+    Ok(())
+}
+
+/// Checks that `nodes` can host groups of `voter_count` voters. With log nodes at three or more
+/// sites, no site may need a majority of them.
+pub fn validate_log_nodes<'a>(
+    nodes: impl Iterator<Item = &'a NodeInfo> + Clone,
+    voter_count: usize,
+) -> Result<()> {
+    let log_count = nodes.clone().filter(|info| info.roles.log).count();
+    require!(
+        log_count >= voter_count,
+        "log_replicas {voter_count} needs as many active nodes with the log role, but the cluster \
+         would have {log_count}"
+    );
+    require!(
+        compute_min_site_excess(nodes.clone(), MIN_VOTER_COUNT) > 0
+            || compute_min_site_excess(nodes, voter_count) == 0,
+        "with log_replicas {voter_count}, one site would have a majority of the voters: two sites \
+         need two active log nodes each"
+    );
     Ok(())
 }
 

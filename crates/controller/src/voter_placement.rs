@@ -1,36 +1,39 @@
 //! Decides which nodes vote in each Raft group, and which of them should lead it.
 //!
-//! In order of priority: every voter is usable, the voters of a group are in different failure
-//! domains, all log nodes have the same number of replicas, the leaders of busy groups have
-//! [even loads](leader_load), and all log nodes lead the same number of groups.
+//! In order of priority: [no site has a majority](spread), every voter is usable, the voters of a
+//! group are in different failure domains, all log nodes have the same number of replicas, the leaders
+//! of busy groups have [even loads](leader_load), and all that may lead do so in equally many groups.
 
 mod growth;
 mod leader_load;
 #[cfg(test)]
+mod site_tests;
+mod spread;
+#[cfg(test)]
 pub(crate) mod tests;
+mod voter_count;
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use piecelog_proto::cluster::{ClusterMap, NodeState, REPLICA_COUNT};
+use piecelog_proto::cluster::{ClusterMap, NodeState};
 use piecelog_proto::disks::LogDiskFault;
 use piecelog_proto::{GroupId, NodeId};
 
 pub use self::growth::{compute_min_group_count, plan_new_group};
+use self::spread::SpreadCost;
+pub use self::spread::compute_min_site_excess;
 use crate::membership::{Membership, MembershipCommand};
 
-/// Returns the first voters of the root group and of `log_group_count` log groups.
-pub fn place_initial_groups(
-    map: &ClusterMap,
-    log_group_count: u16,
-) -> BTreeMap<GroupId, Vec<NodeId>> {
+/// Adds the root group and `log_group_count` log groups to `map`.
+pub fn place_initial_groups(map: &mut ClusterMap, log_group_count: u16) {
     let mut placement = Placement::new(map, BTreeMap::new());
     // The root group comes last, so that the log groups by themselves are spread evenly.
     for group in (1..=log_group_count).map(GroupId).chain([GroupId::ROOT]) {
         let voters = placement.choose_first_voters().expect("enough log nodes exist");
         placement.add_group(group, voters);
     }
-    placement.groups
+    placement.groups.into_iter().for_each(|(group, voters)| map.set_voters(group, voters));
 }
 
 /// Returns the next step toward the best placement. `expired_nodes` have been down for longer than
@@ -43,17 +46,19 @@ pub fn plan_raft_commands(
     busy_groups: &BTreeMap<GroupId, f64>,
 ) -> Vec<MembershipCommand> {
     let (map, mut placement) = (&*membership.map, Placement::from_membership(membership));
-    let commands = placement.replace_voters(|group, node| {
+    let mut commands = placement.shrink_groups();
+    commands.extend(placement.replace_voters(|group, node| {
         let info = &map.nodes[&node];
         // A full node keeps its groups, but refuses those that a pending change adds.
         let refuses_group = info.health.log_disk_fault == Some(LogDiskFault::Full)
-            && map.raft_groups[&group].iter().skip(REPLICA_COUNT).any(|&host| host == node);
+            && !map.list_voters(group).contains(&node);
         map.forming_group != Some(group)
             && (refuses_group || expired_nodes.contains(&node) || info.state != NodeState::Active)
-    });
+    }));
     // A move for balance costs a snapshot transfer, so only one runs at a time.
     if commands.is_empty() && membership.voter_changes.is_empty() && map.forming_group.is_none() {
-        return (placement.plan_replica_move(busy_groups))
+        return (placement.plan_group_extension())
+            .or_else(|| placement.plan_replica_move(busy_groups))
             .or_else(|| placement.plan_load_move(busy_groups))
             .map_or_else(|| placement.plan_leader_moves(busy_groups), |step| vec![step]);
     }
@@ -117,16 +122,17 @@ impl<'a> Placement<'a> {
         nodes.map(|(&node, _)| node)
     }
 
-    fn count_domain_conflicts(&self, node: NodeId, peers: &[NodeId]) -> isize {
-        let get_domain = |node: &NodeId| self.map.nodes[node].get_domain();
-        peers.iter().filter(|peer| get_domain(peer) == get_domain(&node)).count() as isize
-    }
-
-    fn choose_voter(&self, peers: &[NodeId], excluded: &[NodeId]) -> Option<NodeId> {
+    /// Returns the best node to join `peers` in a group that will have `voter_count` voters.
+    fn choose_voter(
+        &self,
+        peers: &[NodeId],
+        excluded: &[NodeId],
+        voter_count: usize,
+    ) -> Option<NodeId> {
         self.list_candidates(excluded).min_by_key(|&node| {
             let load = self.get_load(node);
-            let conflict_count = self.count_domain_conflicts(node, peers);
-            (conflict_count, load.replica_count, Reverse(load.leader_count))
+            let cost = self.rate_voter(node, peers, voter_count);
+            (cost, load.replica_count, Reverse(load.leader_count))
         })
     }
 
@@ -134,31 +140,39 @@ impl<'a> Placement<'a> {
     fn choose_first_voters(&self) -> Option<Vec<NodeId>> {
         let leader = self.list_candidates(&[]).min_by_key(|&node| {
             let load = self.get_load(node);
-            (load.leader_count, load.replica_count)
+            (!self.map.may_lead(node), load.leader_count, load.replica_count)
         });
-        let mut voters = vec![leader?];
-        while voters.len() < REPLICA_COUNT {
-            voters.push(self.choose_voter(&voters, &voters)?);
+        self.extend_voters(vec![leader?])
+    }
+
+    /// Returns `voters` and as many further nodes as the setting demands.
+    fn extend_voters(&self, mut voters: Vec<NodeId>) -> Option<Vec<NodeId>> {
+        let voter_count = self.map.settings.log_replica_count;
+        while voters.len() < voter_count {
+            voters.push(self.choose_voter(&voters, &voters, voter_count)?);
         }
-        Some(voters)
+        self.has_min_site_excess(&voters).then(|| self.order_voters(voters))
     }
 
     /// Returns `voters` with the best substitute for `voters[index]`, and by how much that lowers
-    /// the number of domain conflicts and the imbalance of replicas.
+    /// their cost and the imbalance of replicas.
     fn find_substitution(
         &self,
         voters: &[NodeId],
         index: usize,
-    ) -> Option<(Vec<NodeId>, (isize, isize))> {
+    ) -> Option<(Vec<NodeId>, (SpreadCost, isize))> {
         let mut peers = voters.to_vec();
         let old = peers.remove(index);
-        let new = self.choose_voter(&peers, voters)?;
+        let excluded = self.list_excluded_substitutes(voters, index);
+        let new = self.choose_voter(&peers, &excluded, voters.len())?;
+        let [old_cost, new_cost] =
+            [old, new].map(|node| self.rate_voter(node, &peers, voters.len()));
         let gain = (
-            self.count_domain_conflicts(old, &peers) - self.count_domain_conflicts(new, &peers),
+            old_cost.add_multiple(-1, new_cost),
             self.get_load(old).replica_count - self.get_load(new).replica_count - 1,
         );
         peers.insert(index, new);
-        Some((peers, gain))
+        (new_cost.site_excess <= old_cost.site_excess).then(|| (self.order_voters(peers), gain))
     }
 
     fn replace_voters(
@@ -167,9 +181,9 @@ impl<'a> Placement<'a> {
     ) -> Vec<MembershipCommand> {
         let mut commands = Vec::new();
         for (group, voters) in self.groups.clone() {
-            if let Some(index) = voters.iter().position(|&voter| is_unusable(group, voter))
-                && let Some((voters, _)) = self.find_substitution(&voters, index)
-            {
+            let mut indexes = (0..voters.len()).filter(|&index| is_unusable(group, voters[index]));
+            let substitution = indexes.find_map(|index| self.find_substitution(&voters, index));
+            if let Some((voters, _)) = substitution {
                 self.add_group(group, voters.clone());
                 commands.push(MembershipCommand::BeginVoterChange { group, voters });
             }
@@ -187,7 +201,7 @@ impl<'a> Placement<'a> {
             (0..voters.len()).filter_map(move |index| {
                 let (voters, gain) = self.find_substitution(voters, index)?;
                 let is_busy_leader = index == 0 && busy_groups.contains_key(&group);
-                (gain > (0, if is_busy_leader { isize::MAX } else { 0 }))
+                (gain > (SpreadCost::default(), if is_busy_leader { isize::MAX } else { 0 }))
                     .then_some((gain, index, group, voters))
             })
         });
@@ -197,6 +211,12 @@ impl<'a> Placement<'a> {
     }
 
     fn plan_leader_moves(&self, busy_groups: &BTreeMap<GroupId, f64>) -> Vec<MembershipCommand> {
+        for (group, voters) in self.list_healthy_groups() {
+            let node = self.order_voters(voters.to_vec())[0];
+            if node != voters[0] {
+                return vec![MembershipCommand::SetPreferredLeader { group, node }];
+            }
+        }
         let find_chain = |&node| self.find_leader_chain(node, busy_groups);
         self.loads.keys().find_map(find_chain).unwrap_or_default()
     }
@@ -219,7 +239,10 @@ impl<'a> Placement<'a> {
             for (group, voters) in
                 groups.filter(|&(group, voters)| group != GroupId::ROOT && voters[0] == leader)
             {
-                for &node in voters.iter().filter(|&&voter| visited.insert(voter)) {
+                for &node in voters
+                    .iter()
+                    .filter(|&&voter| self.map.may_lead(voter) && visited.insert(voter))
+                {
                     let transfer = MembershipCommand::SetPreferredLeader { group, node };
                     queue.push_back((node, [&chain[..], &[transfer]].concat()));
                 }

@@ -12,7 +12,7 @@ use futures::future::try_join_all;
 use piecelog_admin::{ClusterStatus, Health, collect_cluster_status};
 use piecelog_client::{Bytes, Client, ClientOptions, Environment};
 use piecelog_launcher::{ClusterOptions, TemporaryCluster};
-use piecelog_proto::cluster::{ClusterSettings, Redundancy, RetentionPolicy};
+use piecelog_proto::cluster::{ClusterSettings, MIN_VOTER_COUNT, Redundancy, RetentionPolicy};
 use piecelog_proto::size::parse_size;
 use tokio::runtime::Runtime;
 
@@ -36,6 +36,7 @@ const SETTINGS: ClusterSettings = ClusterSettings {
     redundancy: Redundancy::Auto,
     max_index_bytes: 16 << 30,
     seal_after: Duration::from_secs(1),
+    log_replica_count: MIN_VOTER_COUNT,
 };
 
 #[derive(Args)]
@@ -46,6 +47,9 @@ pub struct ClusterArguments {
     /// Put each node on its own tmpfs of this size, which the full-disk faults need
     #[arg(long, value_parser = |text: &str| parse_size(text).map(ByteSize))]
     pub disk_size: Option<ByteSize>,
+    /// The number of voters of each Raft group
+    #[arg(long, default_value_t = MIN_VOTER_COUNT)]
+    pub log_replicas: usize,
     /// Keep the nodes' logs and the histories in this directory
     #[arg(long)]
     output_directory: Option<PathBuf>,
@@ -87,7 +91,8 @@ impl ClusterArguments {
         options: ClusterOptions,
         test: impl FnOnce(&mut Cluster) -> anyhow::Result<T>,
     ) -> anyhow::Result<T> {
-        let options = ClusterOptions { settings: SETTINGS, use_proxy_addresses: true, ..options };
+        let settings = ClusterSettings { log_replica_count: self.log_replicas, ..SETTINGS };
+        let options = ClusterOptions { settings, use_proxy_addresses: true, ..options };
         let mut cluster = self.start_cluster(&options)?;
         let result = test(&mut cluster);
         for node in cluster.nodes.nodes().iter().filter(|_| result.is_err()) {

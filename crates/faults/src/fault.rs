@@ -1,5 +1,7 @@
 //! The faults. Each one is injected, held for a while, and undone.
 
+mod voters;
+
 use std::collections::BTreeSet;
 use std::fmt;
 use std::ops::Range;
@@ -66,9 +68,17 @@ pub enum Fault {
     FillDisk,
     /// Fill the disks of all nodes
     FillAllDisks,
+    /// Kill, pause, wipe or roll back each of two log nodes. It needs --log-replicas 5 and --log-nodes
+    FailTwoVoters,
+    /// Change to three voters and back, each time while a node is killed. It needs --log-replicas 5
+    ChangeVoterCount,
 }
 
 impl Fault {
+    pub fn needs_five_voters(self) -> bool {
+        matches!(self, Self::FailTwoVoters | Self::ChangeVoterCount)
+    }
+
     pub fn needs_small_disks(self) -> bool {
         matches!(self, Self::FillDisk | Self::FillAllDisks)
     }
@@ -122,6 +132,8 @@ impl Injection<'_> {
             Fault::Drain => self.drain_node(),
             Fault::FillDisk => self.fill_disks(index..index + 1),
             Fault::FillAllDisks => self.fill_disks(0..self.targets.len()),
+            Fault::FailTwoVoters => self.fail_two_voters(),
+            Fault::ChangeVoterCount => self.change_voter_count(),
         }?;
         Ok(None)
     }

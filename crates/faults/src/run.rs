@@ -14,7 +14,7 @@ use anyhow::{Context, ensure};
 use clap::{Args, ValueEnum};
 use piecelog_check::{CheckReport, Entry};
 use piecelog_launcher::ClusterOptions;
-use piecelog_proto::cluster::REPLICA_COUNT;
+use piecelog_proto::cluster::{MAX_VOTER_COUNT, REPLICA_COUNT};
 use piecelog_proto::duration::parse_duration;
 use rand::prelude::*;
 use rustix::process::Signal;
@@ -177,8 +177,12 @@ fn inject_faults(
     let mut faults = arguments.faults.clone();
     if faults.is_empty() {
         faults.extend(Fault::value_variants());
+        let voter_count = arguments.cluster.log_replicas;
+        let can_drain = arguments.nodes > voter_count;
         faults.retain(|fault| arguments.cluster.disk_size.is_some() || !fault.needs_small_disks());
-        faults.retain(|&fault| arguments.nodes > REPLICA_COUNT || fault != Fault::Drain);
+        faults.retain(|&fault| can_drain || fault != Fault::Drain);
+        let has_five_voters = voter_count == MAX_VOTER_COUNT && arguments.log_nodes.is_some();
+        faults.retain(|fault| has_five_voters || !fault.needs_five_voters());
         let has_spare_nodes =
             arguments.log_nodes.is_some_and(|count| arguments.nodes >= count + REPLICA_COUNT + 2);
         faults.retain(|&fault| has_spare_nodes || fault != Fault::WipeTwo);

@@ -5,8 +5,14 @@ use std::process::Command;
 
 #[track_caller]
 fn run_faults(faults: &str) {
+    run_faults_with_options(faults, &[]);
+}
+
+#[track_caller]
+fn run_faults_with_options(faults: &str, options: &[&str]) {
     let status = Command::new(env!("CARGO_BIN_EXE_piecelog-faults"))
         .args(["run", "--rate", "200", "--max-fault-duration", "2s", "--faults", faults])
+        .args(options)
         .status()
         .expect("piecelog-faults starts");
     assert!(status.success(), "{faults}: {status}");
@@ -25,4 +31,10 @@ fn promises_hold_when_links_fail() {
 #[test]
 fn promises_hold_when_disks_fail() {
     run_faults("wipe-without-peer,roll-back-without-peer,flip-bits");
+}
+
+#[test]
+fn promises_hold_when_two_of_five_voters_fail() {
+    let options = ["--nodes=8", "--log-nodes=5", "--log-replicas=5"];
+    run_faults_with_options("fail-two-voters,change-voter-count", &options);
 }

@@ -13,7 +13,6 @@ import { formatCount, formatDuration, formatSize, formatTotal } from "./format.j
 
 const HEALTH_TONES = { healthy: "teal", degraded: "amber", unavailable: "red" };
 const NODE_TONES = { up: "teal", draining: "amber", down: "red", lost: "red" };
-const RAFT_QUORUM_COUNT = 2;
 
 /** Returns whether the totals over log groups are complete and current. */
 export const hasAllLogs = (status) =>
@@ -125,7 +124,7 @@ export function renderRaftGroups({ raft_groups: groups }) {
   const renderMembers = (group) =>
     createBadge(
       `${group.available_member_count} of ${group.members.length}`,
-      selectGroupTone(group, RAFT_QUORUM_COUNT),
+      selectGroupTone(group, group.quorum_count),
     );
   const columns = [
     ["Group", ({ id }) => (id === 0 ? "root" : `log ${id}`)],

@@ -4,7 +4,7 @@
 //! second links the inode, and only then does the change take effect. Both commands check the
 //! preconditions of the request, and its permission.
 
-use piecelog_proto::cluster::{ClusterMap, QUORUM_COUNT, REPLICA_COUNT};
+use piecelog_proto::cluster::{ClusterMap, compute_majority};
 use piecelog_proto::namespace::{ChangeOptions, EntryKind, Inode, Location, NamespaceChange};
 use piecelog_proto::{FileId, FileKey, GroupId, Result, Version, require};
 use serde::{Deserialize, Serialize};
@@ -134,7 +134,8 @@ impl Namespace {
 
 pub(crate) fn has_majority(map: &ClusterMap, group: GroupId) -> bool {
     // The further hosts of a pending change do not vote yet. Formats 1 and 2 count them.
-    let host_count = if map.has_format_version(3) { REPLICA_COUNT } else { usize::MAX };
-    let hosts = map.raft_groups.get(&group).into_iter().flatten().take(host_count);
-    hosts.filter(|&&host| map.is_node_up(host)).count() >= QUORUM_COUNT
+    let voters = map.list_voters(group);
+    let hosts = map.raft_groups.get(&group).filter(|_| !map.has_format_version(3));
+    let hosts = hosts.map_or(voters, Vec::as_slice);
+    hosts.iter().filter(|&&host| map.is_node_up(host)).count() >= compute_majority(voters.len())
 }

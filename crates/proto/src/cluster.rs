@@ -16,16 +16,17 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 pub use self::epoch::{ClusterEpoch, CounterSkip};
-pub use self::log_groups::{FULL_INDEX_SHARE, LogPressure, MAX_LOG_GROUP_COUNT};
+pub use self::log_groups::{
+    FULL_INDEX_SHARE, LogPressure, MAX_LOG_GROUP_COUNT, MAX_VOTER_COUNT, MIN_VOTER_COUNT,
+    compute_majority,
+};
 pub use self::node_state::{DrainCause, NodeHealth, NodeState};
 pub use self::storage_group::{RedundancyScheme, SpacePressure, StorageGroup, StorageMembership};
 pub use self::update::{MapJournal, MapUpdate};
 use crate::{GroupId, MIN_FORMAT_VERSION, NodeId, StorageGroupId};
 
-/// The number of members of a replicated storage group or a Raft group.
+/// The number of members of a replicated storage group.
 pub const REPLICA_COUNT: usize = 3;
-/// The majority of a Raft group. Storage groups have [`RedundancyScheme::quorum_count`].
-pub const QUORUM_COUNT: usize = 2;
 
 /// Where to connect, and which identity must answer there.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -85,6 +86,8 @@ pub struct ClusterSettings {
     pub max_index_bytes: u64,
     /// Data that has had no write for this long is sealed. An index near its limit shortens it.
     pub seal_after: Duration,
+    /// The number of voters that each Raft group should have: [`MIN_VOTER_COUNT`] or [`MAX_VOTER_COUNT`].
+    pub log_replica_count: usize,
 }
 
 impl Default for ClusterSettings {
@@ -96,6 +99,7 @@ impl Default for ClusterSettings {
             redundancy: Redundancy::Auto,
             max_index_bytes: 16 << 30,
             seal_after: Duration::from_mins(30),
+            log_replica_count: MIN_VOTER_COUNT,
         }
     }
 }
@@ -146,8 +150,14 @@ pub struct ClusterMap {
     pub settings: ClusterSettings,
     pub nodes: BTreeMap<NodeId, NodeInfo>,
     /// The nodes that host a replica of each Raft group, including [`GroupId::ROOT`]. The first
-    /// is the preferred leader.
+    /// is the preferred leader. The further hosts of a pending change follow the voters.
     pub raft_groups: BTreeMap<GroupId, Vec<NodeId>>,
+    /// The number of voters before any pending change. Omits [`MIN_VOTER_COUNT`].
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub voter_counts: BTreeMap<GroupId, usize>,
+    /// The groups with a pending change to fewer voters, which may need no further host.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub shrinking_groups: BTreeSet<GroupId>,
     /// A log group in `raft_groups` whose hosts are founding it. It has no files, and the root group
     /// removes it if that fails.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -173,6 +183,8 @@ impl Default for ClusterMap {
             settings: ClusterSettings::default(),
             nodes: BTreeMap::new(),
             raft_groups: BTreeMap::new(),
+            voter_counts: BTreeMap::new(),
+            shrinking_groups: BTreeSet::new(),
             forming_group: None,
             log_pressures: BTreeMap::new(),
             storage_groups: BTreeMap::new(),
@@ -226,9 +238,8 @@ impl ClusterMap {
         self.nodes.iter().filter(|(_, info)| !info.state.is_lost()).map(|(&node, _)| node)
     }
 
-    /// Returns whether all voters of `group` are lost. The further hosts of a pending change do not
-    /// vote yet.
+    /// Returns whether all voters of `group` are lost.
     pub fn is_group_lost(&self, group: GroupId) -> bool {
-        self.raft_groups[&group].iter().take(REPLICA_COUNT).all(|&host| self.is_node_lost(host))
+        self.list_voters(group).iter().all(|&voter| self.is_node_lost(voter))
     }
 }

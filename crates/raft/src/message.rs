@@ -122,9 +122,12 @@ pub(crate) struct Probe {
     pub report: Report,
     /// A response repeats that of its request.
     pub origin: ProbeOrigin,
-    /// The round-trip time between the sender and its nearest voter.
-    pub best_round_trip: Option<Duration>,
+    /// The round-trip time within which the sender reaches a majority of the voters.
+    pub quorum_round_trip: Option<Duration>,
     pub is_caught_up: bool,
+    /// Whether the sender takes no part in the group until another node has reported to it.
+    #[serde(default)]
+    pub is_blocked: bool,
     pub history: History,
     /// The index of the last state check that the sender has applied since its start.
     pub state_check_index: u64,

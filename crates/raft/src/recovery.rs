@@ -5,18 +5,26 @@
 //! message. It then votes only in terms above all reported ones, and only for a log that is as up
 //! to date as all reported ones. Recovery ends when its own log is.
 //!
-//! A leader can commit an entry on its two followers, and then lose its own copy in a crash. Reports
+//! A quorum of reports does not suffice, even among five voters: a silent leader or candidate may
+//! still count an acknowledgement or a vote that the replica has lost. A voter is *exempt* from
+//! reporting only if it is lost, or if it is unavailable and the witnesses confirm the disk. The
+//! limits from the other reports bind all the same. With five voters, a loss that the witnesses miss
+//! is therefore harmless unless two voters are unavailable.
+//!
+//! A leader can commit an entry on its followers, and then lose its own copy in a crash. Reports
 //! from before and after that crash could all miss the entry. They therefore count only together
-//! with others of the same *round*, which begins anew whenever a peer shows a new incarnation.
+//! with others of the same *round*, which begins anew whenever a peer shows a new incarnation or
+//! becomes exempt.
 //!
 //! The membership that the replica knows may be outdated. A quorum of its voters has stored the next
-//! one, so the reports lead to the current membership, provided that only this replica has lost
+//! one, so the reports lead to the current membership, provided that only a minority has lost
 //! data. The write-ahead log holds the membership too, so it outlives a damaged snapshot. A removed
 //! voter deletes its replica, and may later get a *new* one, which knows no membership. For a
 //! replica that is new or has lost data, neither a new replica nor a wiped disk therefore answers
 //! for a voter: each may hide that the group has moved on. A new replica does not count itself
 //! either. It casts no vote, and follows a leader only after reports from a quorum of other voters
-//! that are caught up.
+//! that are caught up. Such a quorum proves the membership, so any report of the remaining voters
+//! then counts. Two of five voters that have both lost data would otherwise wait for each other.
 //!
 //! The only voter of a group, as after a recovery from one node, needs no other voter to store the
 //! next membership. If it may have lost data, it therefore waits until a peer reports a later one.
@@ -72,6 +80,21 @@ impl ReplicaCondition {
     fn may_lack_data(self) -> bool {
         matches!(self, Self::New | Self::MayBeRolledBack)
     }
+
+    /// Returns the lowest grade of a report that counts toward a quorum.
+    fn get_quorum_grade(self) -> ReportGrade {
+        if self == Self::New { ReportGrade::CaughtUp } else { ReportGrade::HasState }
+    }
+}
+
+/// How much a report proves about the membership. A report replaces one of a lower grade.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+enum ReportGrade {
+    /// The sender's replica is new.
+    Empty,
+    /// The sender may have lost data.
+    HasState,
+    CaughtUp,
 }
 
 /// What a recovering replica knows besides the reports.
@@ -85,6 +108,8 @@ pub(crate) struct RecoveryContext {
     pub lost_hosts: Vec<NodeId>,
     /// Those of `hosts` whose name and address another ID has taken.
     pub wiped_hosts: Vec<NodeId>,
+    /// The voters that do not answer, or that themselves wait for a report that does not arrive.
+    pub unavailable_voters: Vec<NodeId>,
 }
 
 impl RecoveryContext {
@@ -92,11 +117,8 @@ impl RecoveryContext {
     pub fn is_exempt(&self, node: NodeId) -> bool {
         self.lost_hosts.contains(&node)
             || (!self.condition.may_lack_data() && self.wiped_hosts.contains(&node))
-    }
-
-    /// Returns whether the report of a peer counts. One that is not caught up may have lost data.
-    pub fn accepts_report(&self, is_peer_caught_up: bool) -> bool {
-        is_peer_caught_up || self.condition != ReplicaCondition::New
+            || (self.condition == ReplicaCondition::Intact
+                && self.unavailable_voters.contains(&node))
     }
 }
 
@@ -108,10 +130,9 @@ pub(crate) struct Recovery {
     highest_term: u64,
     incarnations: BTreeMap<NodeId, Incarnation>,
     round: u64,
-    /// From each peer's first report in `round`.
-    last_positions: BTreeMap<NodeId, LogPosition>,
-    /// The peers in `last_positions` whose replicas are new. A later report replaces theirs.
-    new_peers: BTreeSet<NodeId>,
+    /// The grade and the last position of each peer's first report of its highest grade in `round`.
+    reports: BTreeMap<NodeId, (ReportGrade, LogPosition)>,
+    exempt_voters: BTreeSet<NodeId>,
     /// The newest known membership, since the one on the disk may be outdated.
     membership: CommittedMembership,
     /// Whether a quorum has reported that the replica was no voter at its restart. The other reports
@@ -127,8 +148,8 @@ impl Recovery {
             highest_term: 0,
             incarnations: BTreeMap::new(),
             round: 0,
-            last_positions: BTreeMap::new(),
-            new_peers: BTreeSet::new(),
+            reports: BTreeMap::new(),
+            exempt_voters: BTreeSet::new(),
             membership: CommittedMembership::default(),
             was_nonvoter: false,
         }
@@ -162,33 +183,54 @@ impl Recovery {
     pub fn record_incarnation(&mut self, peer: NodeId, incarnation: Incarnation) -> bool {
         let is_new = self.incarnations.insert(peer, incarnation) != Some(incarnation);
         if is_new {
-            self.round += 1;
-            self.last_positions.clear();
-            self.new_peers.clear();
+            self.begin_round();
         }
         is_new
     }
 
+    /// Must precede [`Self::compute_limits`]. Returns whether a new round has begun.
+    pub fn record_exemptions(&mut self, context: &RecoveryContext) -> bool {
+        let voters = self.list_other_voters().filter(|&voter| context.is_exempt(voter)).collect();
+        let previous = std::mem::replace(&mut self.exempt_voters, voters);
+        let has_new_exemption = !self.exempt_voters.is_subset(&previous);
+        if has_new_exemption {
+            self.begin_round();
+        }
+        has_new_exemption
+    }
+
+    fn begin_round(&mut self) {
+        self.round += 1;
+        self.reports.clear();
+    }
+
     /// Takes the answer to a request that was sent in `round`.
-    pub fn record_report(&mut self, peer: NodeId, round: u64, report: &Report) {
+    pub fn record_report(
+        &mut self,
+        (peer, is_peer_caught_up): (NodeId, bool),
+        round: u64,
+        report: &Report,
+        condition: ReplicaCondition,
+    ) {
         self.record_membership(&report.membership);
-        if round == self.round && !self.has_report_with_state(peer) {
-            if report.membership.members.is_empty() {
-                self.new_peers.insert(peer);
-            } else {
-                self.new_peers.remove(&peer);
-            }
+        let grade = match (report.membership.members.is_empty(), is_peer_caught_up) {
+            (true, _) => ReportGrade::Empty,
+            (false, false) => ReportGrade::HasState,
+            (false, true) => ReportGrade::CaughtUp,
+        };
+        if round == self.round && !self.has_report_of_grade(peer, grade) {
             self.highest_term = self.highest_term.max(report.term);
             // A leader needs the committed entries too that the peer has lost.
-            self.last_positions.insert(peer, report.last_position.max(report.membership.position));
+            let position = report.last_position.max(report.membership.position);
+            self.reports.insert(peer, (grade, position));
         }
         // The earlier reports may be a quorum of a newer membership.
-        self.was_nonvoter |= self.has_quorum_of_reports(false)
+        self.was_nonvoter |= self.has_quorum_of_reports(condition.get_quorum_grade(), false)
             && !self.membership().list_voters().contains(&self.node);
     }
 
     pub fn has_report(&self, peer: NodeId) -> bool {
-        self.last_positions.contains_key(&peer)
+        self.reports.contains_key(&peer)
     }
 
     pub fn list_other_voters(&self) -> impl Iterator<Item = NodeId> {
@@ -201,10 +243,11 @@ impl Recovery {
 
     /// Returns the nodes whose reports the replica needs and lacks.
     pub fn list_missing_reports(&self, context: &RecoveryContext) -> BTreeSet<NodeId> {
-        let is_missing = |&voter: &NodeId| {
-            !self.has_report(voter)
-                || (context.condition.may_lack_data() && self.new_peers.contains(&voter))
-        };
+        let may_be_outdated = context.condition.may_lack_data()
+            && !self.has_quorum_of_reports(ReportGrade::CaughtUp, false);
+        let min_grade =
+            if may_be_outdated { context.condition.get_quorum_grade() } else { ReportGrade::Empty };
+        let is_missing = |&voter: &NodeId| !self.has_report_of_grade(voter, min_grade);
         let mut nodes: BTreeSet<_> = self.list_other_voters().filter(is_missing).collect();
         if context.condition.may_lack_data()
             && self.list_other_voters().any(|voter| context.is_exempt(voter))
@@ -223,22 +266,23 @@ impl Recovery {
         let has_all_reports = self.list_missing_reports(context).is_empty();
         // The limit binds a former voter too, or it could form a quorum of an outdated membership.
         let voters = self.list_other_voters().filter(|&voter| !context.is_exempt(voter));
-        let positions = voters.filter_map(|voter| self.last_positions.get(&voter));
-        let position = positions.copied().max().unwrap_or_default();
+        let positions = voters.filter_map(|voter| Some(self.reports.get(&voter)?.1));
+        let position = positions.max().unwrap_or_default();
+        let includes_self = context.condition != ReplicaCondition::New;
         let is_unprovable = self.is_sole_voter() && context.condition.may_lack_data();
         (!is_unprovable
-            && self.has_quorum_of_reports(context.condition != ReplicaCondition::New)
+            && self.has_quorum_of_reports(context.condition.get_quorum_grade(), includes_self)
             && (has_all_reports || self.was_nonvoter))
             .then_some(VoteLimits { term: self.highest_term, position })
     }
 
-    fn has_report_with_state(&self, peer: NodeId) -> bool {
-        self.has_report(peer) && !self.new_peers.contains(&peer)
+    fn has_report_of_grade(&self, peer: NodeId, min_grade: ReportGrade) -> bool {
+        self.reports.get(&peer).is_some_and(|&(grade, _)| grade >= min_grade)
     }
 
-    fn has_quorum_of_reports(&self, includes_self: bool) -> bool {
+    fn has_quorum_of_reports(&self, min_grade: ReportGrade, includes_self: bool) -> bool {
         self.membership().has_quorum(|voter| {
-            (includes_self && voter == self.node) || self.has_report_with_state(voter)
+            (includes_self && voter == self.node) || self.has_report_of_grade(voter, min_grade)
         })
     }
 }
@@ -261,7 +305,7 @@ mod tests {
                 membership: CommittedMembership { position, members },
             };
             for peer in [1, 2] {
-                recovery.record_report(NodeId(peer), 0, &report);
+                recovery.record_report((NodeId(peer), true), 0, &report, context.condition);
             }
             assert_eq!(
                 recovery.compute_limits(&context).is_some(),

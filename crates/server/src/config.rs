@@ -100,6 +100,7 @@ impl Limits {
 #[serde(default, deny_unknown_fields)]
 pub struct InitialSettings {
     pub log_group_count: u16,
+    pub log_replicas: usize,
     #[serde(serialize_with = "humantime_serde::serialize")]
     #[serde(deserialize_with = "deserialize_duration")]
     pub retention: Duration,
@@ -143,6 +144,7 @@ impl InitialSettings {
             redundancy: self.redundancy,
             max_index_bytes: self.max_index_size.0,
             seal_after: self.seal_after,
+            log_replica_count: self.log_replicas,
         }
     }
 }
@@ -151,6 +153,7 @@ impl From<ClusterSettings> for InitialSettings {
     fn from(settings: ClusterSettings) -> Self {
         Self {
             log_group_count: 8,
+            log_replicas: settings.log_replica_count,
             retention: settings.retention.window,
             history_size: ByteSize(settings.retention.history_bytes),
             lease_timeout: settings.lease_timeout,

@@ -1,6 +1,6 @@
 //! Generates the credentials and configurations of a new cluster, without any I/O.
 
-use piecelog_controller::validation::validate_role_counts;
+use piecelog_controller::validation::{validate_log_nodes, validate_role_counts};
 use piecelog_proto::{ClusterId, Result, require};
 use piecelog_root_service::token::sign_token;
 use piecelog_rpc::TokenClaims;
@@ -44,6 +44,8 @@ pub fn generate_cluster_configs(
     spec: ClusterSpec,
 ) -> Result<ClusterConfigs> {
     validate_nodes(&spec.nodes)?;
+    let nodes = Vec::from_iter(spec.nodes.iter().map(NodeConfig::describe_node));
+    validate_log_nodes(nodes.iter(), spec.settings.log_replicas)?;
     let authority = spec.uses_tls.then(CertificateAuthority::generate).transpose()?;
     let access = ClusterAccess {
         cluster_id: ClusterId(generate_id(environment)),

@@ -6,6 +6,7 @@
 mod absent_disks;
 mod coded;
 mod disks;
+mod five_voters;
 mod former_members;
 mod log_growth;
 pub(crate) mod recovery;
@@ -105,6 +106,9 @@ pub enum Episode {
     /// A storage node is lost or wiped. Transient faults and restarts strike while it is rebuilt at a
     /// low repair rate.
     SlowRebuild,
+    /// Under transient faults, the groups grow to five voters. Another episode follows. Then two voters
+    /// fail or lose their disks, while writes and reads must succeed. At last the groups shrink again.
+    FiveVoters,
 }
 
 impl Episode {
@@ -144,6 +148,7 @@ impl Episode {
             Self::LogGrowth => script.add_log_groups().await?,
             Self::Sealing => script.seal_cold_files().await?,
             Self::SlowRebuild => script.rebuild_slowly().await?,
+            Self::FiveVoters => script.run_with_five_voters().await?,
         }
         tracing::info!(episode = ?self, "episode ends");
         Ok(())

@@ -10,7 +10,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use piecelog_client::{Client, ClientOptions, EntryKind, File};
-use piecelog_proto::cluster::{ClusterMap, NodeState, REPLICA_COUNT};
+use piecelog_proto::cluster::{ClusterMap, NodeState};
 
 use piecelog_proto::log::GetLogStatus;
 use piecelog_proto::membership::{ChangeNode, NodeChange};
@@ -255,7 +255,10 @@ fn check_map(map: &ClusterMap, cluster: &Cluster) -> Result<()> {
         members.len() == member_count && members.iter().all(|node| map.nodes.contains_key(node))
     };
     for (id, members) in &map.raft_groups {
-        ensure!(is_complete(members, REPLICA_COUNT), "Raft group {id} has the members {members:?}");
+        ensure!(
+            is_complete(members, map.settings.log_replica_count) && !map.has_voter_change(*id),
+            "Raft group {id} has the members {members:?}"
+        );
     }
     for (id, group) in &map.storage_groups {
         ensure!(

@@ -71,6 +71,7 @@ define_tests! {
     two_recoveries_reuse_no_version_and_keep_what_the_survivor_knew: Some(Episode::Recovery), 20;
     nodes_that_start_without_a_disk_lose_no_piece: Some(Episode::AbsentDisks), 4;
     log_groups_are_added_under_faults: Some(Episode::LogGrowth), 4;
+    any_two_of_five_voters_may_fail: Some(Episode::FiveVoters), 4;
     a_rebuild_survives_faults: Some(Episode::SlowRebuild), 4;
     a_former_member_revives_no_group: Some(Episode::FormerMemberReturns), 4;
     a_voter_without_snapshots_rejoins_beside_a_restored_one: Some(Episode::LostSnapshots), 8;

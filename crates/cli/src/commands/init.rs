@@ -46,7 +46,7 @@ pub struct InitCommand {
     data_directory: PathBuf,
     /// Add the nodes to the cluster whose files are in DIR
     #[arg(long)]
-    #[arg(conflicts_with_all = ["no_tls", "log_group_count", "retention", "history_size"])]
+    #[arg(conflicts_with_all = ["no_tls", "log_group_count", "log_replicas", "retention", "history_size"])]
     #[arg(conflicts_with_all = ["lease_timeout", "replacement_timeout", "redundancy", "max_index_size", "seal_after"])]
     add: bool,
     /// Send tokens and data unencrypted

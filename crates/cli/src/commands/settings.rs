@@ -53,6 +53,9 @@ pub struct SettingsArguments {
     /// Time without a write after which data is sealed into large extents (30m in a new cluster)
     #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
     seal_after: Option<Duration>,
+    /// Voters of each Raft group: 3 survive the loss of one log node, and 5 that of two (3 in a new cluster)
+    #[arg(long, value_name = "3|5")]
+    log_replicas: Option<usize>,
 }
 
 fn create_redundancy_parser() -> impl TypedValueParser<Value = Redundancy> {
@@ -71,6 +74,7 @@ impl SettingsArguments {
         settings.redundancy = self.redundancy.unwrap_or(settings.redundancy);
         settings.max_index_bytes = self.max_index_size.unwrap_or(settings.max_index_bytes);
         settings.seal_after = self.seal_after.unwrap_or(settings.seal_after);
+        settings.log_replica_count = self.log_replicas.unwrap_or(settings.log_replica_count);
         settings
     }
 
@@ -87,6 +91,7 @@ impl SettingsArguments {
             "redundancy": settings.redundancy,
             "max_index_bytes": settings.max_index_bytes,
             "seal_after_seconds": settings.seal_after.as_secs_f64(),
+            "log_replicas": settings.log_replica_count,
         });
         let text = format!(
             "retention:           {}\n\
@@ -95,7 +100,8 @@ impl SettingsArguments {
              replacement timeout: {}\n\
              redundancy:          {}\n\
              max index size:      {}\n\
-             seal after:          {}",
+             seal after:          {}\n\
+             log replicas:        {}",
             format_duration(settings.retention.window),
             format_size(settings.retention.history_bytes),
             format_duration(settings.lease_timeout),
@@ -103,6 +109,7 @@ impl SettingsArguments {
             settings.redundancy,
             format_size(settings.max_index_bytes),
             format_duration(settings.seal_after),
+            settings.log_replica_count,
         );
         options.print_change(&report, text);
         Ok(())

@@ -5,9 +5,12 @@
 //! rollback of its disk, has therefore acknowledged nothing of value (I9). The voters of a forming
 //! group never change: if one fails, the group is abandoned, and another ID is used.
 
-use piecelog_proto::{GroupId, NodeId};
+use piecelog_proto::cluster::NodeState;
+use piecelog_proto::{GroupId, NodeId, Result, require};
 
 use super::Membership;
+use crate::validation::validate_log_nodes;
+use crate::voter_placement::compute_min_site_excess;
 
 /// File IDs begin with that of their group, and JSON readers need them below 2^53.
 const MAX_GROUP_ID: GroupId = GroupId((1 << 13) - 1);
@@ -24,13 +27,32 @@ impl Membership {
         self.map.raft_groups.keys().copied().fold(self.last_abandoned_group, GroupId::max)
     }
 
+    /// Refuses a drain that could never move the voters of `node`.
+    pub(super) fn validate_voter_drain(&self, node: NodeId) -> Result<()> {
+        let (info, voter_count) = (&self.map.nodes[&node], self.map.settings.log_replica_count);
+        if !info.roles.log {
+            return Ok(());
+        }
+        let others = self.map.nodes.iter().filter(|&(&other, _)| other != node);
+        let others = others.map(|(_, info)| info).filter(|info| info.state == NodeState::Active);
+        validate_log_nodes(others.clone(), voter_count)?;
+        require!(
+            compute_min_site_excess(others.clone(), voter_count)
+                <= compute_min_site_excess(others.chain([info]), voter_count),
+            "the voters of {:?} could move only to a site that has enough of them: first add a log \
+             node at its site",
+            info.name
+        );
+        Ok(())
+    }
+
     pub(super) fn begin_log_group(&mut self, voters: Vec<NodeId>) {
         if let Some(group) = self.get_next_log_group()
             && self.map.forming_group.is_none()
             && voters.iter().all(|&voter| !self.map.is_node_lost(voter))
         {
             self.update_map(|map| {
-                map.raft_groups.insert(group, voters);
+                map.set_voters(group, voters);
                 map.forming_group = Some(group);
             });
         }
@@ -40,7 +62,7 @@ impl Membership {
         if self.map.forming_group == Some(group) {
             self.last_abandoned_group = group.max(self.last_abandoned_group);
             self.update_map(|map| {
-                map.raft_groups.remove(&group);
+                map.remove_raft_group(group);
                 map.forming_group = None;
             });
         }

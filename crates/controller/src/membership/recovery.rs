@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use piecelog_proto::MIN_FORMAT_VERSION;
-use piecelog_proto::cluster::{ClusterMap, REPLICA_COUNT};
+use piecelog_proto::cluster::ClusterMap;
 use piecelog_proto::control::VoterChange;
 use piecelog_proto::membership::UpgradeFormat;
 
@@ -34,11 +34,11 @@ impl Membership {
                     info.state = own.state;
                 }
             }
-            for (&group, hosts) in &map.raft_groups {
+            for &group in map.raft_groups.keys() {
                 self.voter_changes.remove(&group);
                 // The target of a change in progress is unknown, so this returns to its origin.
-                if hosts.len() > REPLICA_COUNT {
-                    let voters = hosts[..REPLICA_COUNT].to_vec();
+                if map.has_voter_change(group) {
+                    let voters = map.list_voters(group).to_vec();
                     self.voter_changes
                         .insert(group, VoterChange { map_version: map.version, voters });
                 }

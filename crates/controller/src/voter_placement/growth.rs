@@ -1,7 +1,7 @@
 //! Decides when a cluster gets another log group.
 
 use piecelog_proto::GroupId;
-use piecelog_proto::cluster::{ClusterMap, REPLICA_COUNT};
+use piecelog_proto::cluster::ClusterMap;
 
 use super::Placement;
 use crate::membership::{Membership, MembershipCommand};
@@ -12,11 +12,15 @@ const MAX_COUNT_FOR_NODES: usize = 64;
 /// the smallest default cluster. It bounds their memory.
 const MAX_REPLICAS_PER_NODE: usize = 8;
 
-/// Returns the number of log groups with which each usable log node leads one. If every node votes
+/// Returns the number of log groups with which each node that may lead does so. If every node votes
 /// in every group, further groups spread no work.
 pub fn compute_min_group_count(map: &ClusterMap) -> u16 {
-    let node_count = count_usable_nodes(map);
-    if node_count > REPLICA_COUNT { node_count.min(MAX_COUNT_FOR_NODES) as u16 } else { 1 }
+    let placement = Placement::new(map, Default::default());
+    let leader_count = placement.list_candidates(&[]).filter(|&node| map.may_lead(node)).count();
+    match count_usable_nodes(map) > map.settings.log_replica_count {
+        true => leader_count.clamp(1, MAX_COUNT_FOR_NODES) as u16,
+        false => 1,
+    }
 }
 
 fn count_usable_nodes(map: &ClusterMap) -> usize {
@@ -32,7 +36,8 @@ pub fn plan_new_group(
     let map = &*membership.map;
     let mut group_count = usize::from(compute_min_group_count(map));
     if lacks_space {
-        group_count = count_usable_nodes(map) * MAX_REPLICAS_PER_NODE / REPLICA_COUNT;
+        group_count =
+            count_usable_nodes(map) * MAX_REPLICAS_PER_NODE / map.settings.log_replica_count;
     }
     // A recovered root group must first regain its voters, or another recovery could reuse the ID.
     let is_due = map.list_log_groups().count() < group_count.min(max_group_count.into())

@@ -38,10 +38,10 @@ impl Placement<'_> {
             let (&leader, followers) = voters.split_first().expect("a group has voters");
             let may_become_voter = |node| {
                 get_load(leader) >= MIN_LOAD_FOR_NEW_VOTER
-                    && self.count_domain_conflicts(node, followers)
-                        <= self.count_domain_conflicts(leader, followers)
+                    && self.rate_voter(node, followers, voters.len())
+                        <= self.rate_voter(leader, followers, voters.len())
             };
-            for node in self.list_candidates(&[leader]) {
+            for node in self.list_candidates(&[leader]).filter(|&node| self.map.may_lead(node)) {
                 let is_voter = followers.contains(&node);
                 if get_load(node) + rate <= MAX_LOAD_RATIO * get_load(leader)
                     && (is_voter || may_become_voter(node))

@@ -13,7 +13,7 @@ pub fn run_plans(membership: &mut Membership, expired_nodes: &[NodeId]) -> usize
     run_plans_with_load(membership, expired_nodes, &BTreeMap::new())
 }
 
-fn run_plans_with_load(
+pub(super) fn run_plans_with_load(
     membership: &mut Membership,
     expired_nodes: &[NodeId],
     busy_groups: &BTreeMap<GroupId, f64>,
@@ -35,7 +35,7 @@ fn run_plans_with_load(
     }
 }
 
-fn assert_balanced(map: &ClusterMap) {
+pub(super) fn assert_balanced(map: &ClusterMap) {
     let placement = Placement::new(map, map.raft_groups.clone());
     let loads: Vec<_> = map.nodes.keys().map(|&node| placement.get_load(node)).collect();
     for get_count in [|load: &Load| load.replica_count, |load: &Load| load.leader_count] {
@@ -43,7 +43,7 @@ fn assert_balanced(map: &ClusterMap) {
         assert!(counts.last().unwrap() - counts.first().unwrap() <= 1, "{:?}", map.raft_groups);
     }
     for voters in map.raft_groups.values() {
-        assert!(voters.iter().all(|&voter| placement.count_domain_conflicts(voter, voters) == 1));
+        assert_eq!(placement.rate_voters(voters).domain_conflict_count, 0);
     }
 }
 

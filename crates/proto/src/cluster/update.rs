@@ -113,6 +113,8 @@ impl ClusterMap {
             settings,
             nodes,
             raft_groups,
+            voter_counts,
+            shrinking_groups,
             forming_group,
             log_pressures,
             storage_groups,
@@ -136,6 +138,8 @@ impl ClusterMap {
         self.format_version = *format_version;
         self.settings = *settings;
         self.raft_groups.clone_from(raft_groups);
+        self.voter_counts.clone_from(voter_counts);
+        self.shrinking_groups.clone_from(shrinking_groups);
         self.forming_group = *forming_group;
         self.log_pressures.clone_from(log_pressures);
         self.revoked_tokens.clone_from(revoked_tokens);

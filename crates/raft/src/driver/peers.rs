@@ -23,10 +23,12 @@ pub(super) struct Peer {
     message_time: Option<Instant>,
     /// When the peer last addressed the current incarnation of this replica, unless they conflict.
     contact_time: Option<Instant>,
+    /// When the peer last answered a probe, other than with `is_blocked`.
+    pub unblocked_report_time: Option<Instant>,
     /// The last round-trip time to the peer.
     pub round_trip: Option<Duration>,
-    /// The round-trip time between the peer and its nearest voter.
-    pub best_round_trip: Option<Duration>,
+    /// The round-trip time within which the peer reaches a majority of the voters.
+    pub quorum_round_trip: Option<Duration>,
     pub is_caught_up: bool,
     /// The index of the digest in the last probe of the peer, or 0. `None` before its first probe.
     pub digest_index: Option<u64>,

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use piecelog_proto::{NodeId, RpcError};
 use raft::StateRole;
+use tokio::time::Instant;
 
 use super::Driver;
 use crate::StateMachine;
@@ -61,29 +62,31 @@ impl<S: StateMachine> Driver<S> {
         if self.is_in_conflict(sender) {
             return;
         }
+        let peer = self.peers.entry(sender).or_default();
+        peer.round_trip = self.host.start_time.elapsed().checked_sub(probe.origin.uptime);
+        (peer.quorum_round_trip, peer.is_caught_up) = (probe.quorum_round_trip, probe.is_caught_up);
+        if !probe.is_blocked {
+            peer.unblocked_report_time = Some(Instant::now());
+        }
         let context =
             self.restart.recovery.as_ref().map(|recovery| self.build_recovery_context(recovery));
         if let Some((recovery, context)) = self.restart.recovery.as_mut().zip(context) {
-            let report = &probe.report;
-            if context.accepts_report(probe.is_caught_up) {
-                recovery.record_report(sender, probe.origin.recovery_round, report);
-            } else {
-                recovery.record_membership(&report.membership);
-            }
+            let (peer, round) = ((sender, probe.is_caught_up), probe.origin.recovery_round);
+            recovery.record_report(peer, round, &probe.report, context.condition);
             self.advance_recovery();
-        }
-        if let Some(peer) = self.peers.get_mut(&sender) {
-            peer.round_trip = self.host.start_time.elapsed().checked_sub(probe.origin.uptime);
-            (peer.best_round_trip, peer.is_caught_up) = (probe.best_round_trip, probe.is_caught_up);
         }
     }
 
-    /// Returns the round-trip time between `node` and its nearest voter.
-    pub(super) fn get_best_round_trip(&self, node: NodeId) -> Option<Duration> {
+    /// Returns the round-trip time within which `node` reaches a majority of the voters.
+    pub(super) fn get_quorum_round_trip(&self, node: NodeId) -> Option<Duration> {
         if node != self.host.node {
-            return self.peers.get(&node)?.best_round_trip;
+            return self.peers.get(&node)?.quorum_round_trip;
         }
-        self.membership.voters.iter().filter_map(|voter| self.peers.get(voter)?.round_trip).min()
+        let voters = &self.membership.voters;
+        let mut round_trips =
+            Vec::from_iter(voters.iter().filter_map(|voter| self.peers.get(voter)?.round_trip));
+        round_trips.sort();
+        round_trips.get((voters.len() / 2).checked_sub(1)?).copied()
     }
 
     /// Returns whether this node leads, or has applied what the leader had committed a moment ago.
@@ -114,8 +117,9 @@ impl<S: StateMachine> Driver<S> {
         Box::new(Probe {
             report: self.create_report(),
             origin,
-            best_round_trip: self.get_best_round_trip(self.host.node),
+            quorum_round_trip: self.get_quorum_round_trip(self.host.node),
             is_caught_up: self.is_caught_up(),
+            is_blocked: self.is_blocked(),
             history: self.history.clone(),
             state_check_index: self.state_checks.dispatched_index,
             digest: self.state_checks.comparisons.own_digest(),

@@ -1,4 +1,4 @@
-//! Enforces the rules of [`crate::recovery`], and waives them for a disk that is provably intact.
+//! Enforces the rules of [`crate::recovery`].
 
 use piecelog_proto::NodeId;
 use piecelog_witness::{DiskWitness, Lineage};
@@ -62,16 +62,18 @@ impl<S: StateMachine> Driver<S> {
         if let Some(mut recovery) = self.restart.recovery.take() {
             recovery.record_membership(&self.get_newest_membership());
             let context = self.build_recovery_context(&recovery);
+            let is_new_round = recovery.record_exemptions(&context);
             let limits = self.enforce_term_limit(&recovery, &context);
-            let is_up_to_date =
-                limits.is_some_and(|limits| self.get_last_position() >= limits.position);
-            if !is_up_to_date && !self.may_waive_recovery(&recovery, &context) {
+            if limits.is_none_or(|limits| self.get_last_position() < limits.position) {
                 self.restart.recovery = Some(recovery);
+                if is_new_round {
+                    self.probe_peers();
+                }
                 return;
             }
             self.restart.witness.record_activity();
             let (group, node) = (self.replica.group, self.host.node);
-            tracing::debug!(%group, %node, is_waived = !is_up_to_date, ?recovery, "recovered");
+            tracing::debug!(%group, %node, ?recovery, "recovered");
             if self.get_leader().is_none() && self.membership.voters.first() == Some(&node) {
                 self.expire_leader_timeout();
             }
@@ -104,6 +106,9 @@ impl<S: StateMachine> Driver<S> {
             },
             lost_hosts: hosts.iter().copied().filter(|&host| self.host.is_lost(host)).collect(),
             wiped_hosts: hosts.iter().copied().filter(is_wiped).collect(),
+            unavailable_voters: (recovery.list_other_voters())
+                .filter(|&voter| self.is_unavailable(voter))
+                .collect(),
             hosts,
         }
     }
@@ -144,12 +149,20 @@ impl<S: StateMachine> Driver<S> {
         has_lost_commits
     }
 
-    /// Returns whether a voter is silent, and the others agree that the disk has lost nothing.
-    fn may_waive_recovery(&self, recovery: &Recovery, context: &RecoveryContext) -> bool {
-        recovery.list_other_voters().any(|voter| self.is_silent(voter))
-            && (recovery.membership())
-                .has_quorum(|voter| voter == self.host.node || !self.is_silent(voter))
-            && context.condition == ReplicaCondition::Intact
+    /// A voter that is blocked starts no election, so nobody may wait for its log.
+    fn is_unavailable(&self, voter: NodeId) -> bool {
+        let report_time = self.peers.get(&voter).and_then(|peer| peer.unblocked_report_time);
+        let report_age = report_time.unwrap_or(self.restart.start_time).elapsed();
+        self.is_silent(voter) || report_age >= self.host.options.recovery_timeout
+    }
+
+    /// Returns whether this replica awaits another node because its disk is not confirmed.
+    pub(super) fn is_blocked(&self) -> bool {
+        let is_unconfirmed =
+            |recovery| self.build_recovery_context(recovery).condition != ReplicaCondition::Intact;
+        self.restart.vote_limits.is_none()
+            && self.restart.recovery.as_ref().is_some_and(is_unconfirmed)
+            && !self.list_awaited_nodes().is_empty()
     }
 
     /// Returns whether each reachable voter would confirm the disk after a power loss.
@@ -192,7 +205,11 @@ impl<S: StateMachine> Driver<S> {
 
     pub(super) fn list_awaited_nodes(&self) -> Vec<NodeId> {
         let Some(recovery) = &self.restart.recovery else { return Vec::new() };
-        let context = self.build_recovery_context(recovery);
+        let mut context = self.build_recovery_context(recovery);
+        let is_reachable = |voter| voter == self.host.node || !self.is_silent(voter);
+        if !recovery.membership().has_quorum(is_reachable) {
+            context.unavailable_voters.clear();
+        }
         let mut nodes = recovery.list_missing_reports(&context);
         nodes.retain(|&node| self.is_silent(node) || recovery.has_report(node));
         // A voter that fell silent after its report may have the only log that reaches the limit.

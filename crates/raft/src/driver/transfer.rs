@@ -30,17 +30,21 @@ impl<S: StateMachine> Driver<S> {
     pub(super) fn check_isolation(&mut self) {
         let is_reachable = |voter| voter == self.host.node || self.is_responsive(voter);
         let is_isolated = self.is_leader() && !self.membership.has_quorum(is_reachable);
-        self.isolated_tick_count = if is_isolated { self.isolated_tick_count + 1 } else { 0 };
-        let raft = &mut self.node.raft;
-        if is_isolated && self.isolated_tick_count + RESPONSIVE_TICKS > raft.election_timeout() {
-            let followers = self.membership.voters.iter().filter(|&&voter| voter != self.host.node);
-            if let Some(target) = followers
-                .max_by_key(|voter| raft.prs().get(voter.0).map(|progress| progress.matched))
-            {
+        let tick_count = if is_isolated { self.isolated_tick_count + 1 } else { 0 };
+        let election_ticks = self.node.raft.election_timeout();
+        if is_isolated && tick_count + RESPONSIVE_TICKS > election_ticks {
+            // A follower that answers is on this node's side of the partition.
+            let followers = self.membership.voters.iter().filter(|&&voter| !is_reachable(voter));
+            let target = followers.copied().max_by_key(|voter| {
+                self.node.raft.prs().get(voter.0).map(|progress| progress.matched)
+            });
+            let raft = &mut self.node.raft;
+            if let Some(target) = target {
                 raft.send_timeout_now(target.0);
             }
             raft.become_follower(raft.term, raft::INVALID_ID);
         }
+        self.isolated_tick_count = tick_count;
     }
 
     /// Starts a transfer to the most up-to-date responsive voter among `targets`. Commands wait
@@ -104,7 +108,8 @@ impl<S: StateMachine> Driver<S> {
     fn is_slower(&self, node: NodeId, other_node: NodeId) -> bool {
         let threshold =
             |other: Duration| self.host.options.slow_round_trip.max(other * SLOWNESS_FACTOR);
-        let round_trips = self.get_best_round_trip(node).zip(self.get_best_round_trip(other_node));
+        let round_trips =
+            self.get_quorum_round_trip(node).zip(self.get_quorum_round_trip(other_node));
         round_trips.is_some_and(|(round_trip, other)| round_trip > threshold(other))
     }
 }

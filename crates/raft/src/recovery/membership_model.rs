@@ -1,8 +1,8 @@
-//! Model-checks [`Recovery`] while a group moves among five nodes, and former members return.
+//! Model-checks [`Recovery`] while a group moves among up to six nodes, and former members return.
 //!
 //! The log consists of memberships, and a replica has a prefix of it. A node that is no host may
 //! keep its replica or delete it, and gets a new one if it becomes a host again. One disk may be
-//! rolled back and one wiped, but not both among the hosts. In place of the wiped disk, one replica
+//! rolled back and one wiped, but not both among the hosts. With five voters, any two may. In place of the wiped disk, one replica
 //! may lose its snapshot. Terms are left to the restart model.
 //!
 //! Safety: no replica that lacks a committed entry has a quorum of its own, outdated membership,
@@ -12,11 +12,13 @@ use stateright::{Checker, HasDiscoveries, Model, Property};
 
 use super::*;
 
-const NODES: [NodeId; 5] = [NodeId(0), NodeId(1), NodeId(2), NodeId(3), NodeId(4)];
 /// The voters after each change. Node 2 leaves first, then node 1, and then node 1 returns.
 const VOTER_SETS: &[&[u64]] = &[&[0, 1, 2], &[0, 1, 3], &[0, 3, 4], &[1, 3, 4]];
 /// The voters of a group that grows again after a recovery from node 0.
 const GROWING_VOTER_SETS: &[&[u64]] = &[&[0], &[0, 1], &[0, 1, 2]];
+/// The voters of a group that changes its number of voters in both directions.
+const RESIZED_VOTER_SETS: &[&[u64]] = &[&[0, 1, 2], &[0, 1, 2, 3, 4], &[2, 3, 4]];
+const FIVE_VOTER_SETS: &[&[u64]] = &[&[0, 1, 2, 3, 4], &[1, 2, 3, 4, 5]];
 
 /// The rules, or the rules with one defect.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -49,7 +51,7 @@ struct State {
     hosts: BTreeSet<NodeId>,
     /// The length of the leader's log. All entries but the last are committed.
     log_length: usize,
-    restored_node: Option<NodeId>,
+    restored_nodes: BTreeSet<NodeId>,
     wiped_node: Option<NodeId>,
     has_lost_snapshot: bool,
 }
@@ -79,6 +81,9 @@ struct MembershipModel {
     variant: Variant,
     /// The membership at each log length.
     memberships: Vec<Membership>,
+    nodes: BTreeSet<NodeId>,
+    /// The number of hosts that may have lost data: a minority of the smallest membership, or one.
+    max_loss_count: usize,
 }
 
 impl MembershipModel {
@@ -92,7 +97,9 @@ impl MembershipModel {
         for pair in voter_sets.windows(2) {
             memberships.extend([create(pair[1], pair[0]), create(pair[1], &[])]);
         }
-        Self { variant, memberships }
+        let nodes = memberships.iter().flat_map(Membership::list_voters).collect();
+        let max_loss_count = voter_sets.iter().map(|voters| voters.len() / 2).min().unwrap().max(1);
+        Self { variant, memberships, nodes, max_loss_count }
     }
 
     /// Returns `None` if `action` is not enabled.
@@ -144,8 +151,9 @@ impl MembershipModel {
             }
             Action::RestoreDisk { node, log_length } => {
                 self.memberships[log_length].list_voters().get(&node)?;
-                let is_first = state.restored_node.replace(node).is_none();
-                (is_first && state.wiped_node != Some(node)).then_some(())?;
+                let is_first = state.restored_nodes.insert(node);
+                (is_first && state.restored_nodes.len() <= self.max_loss_count).then_some(())?;
+                (state.wiped_node != Some(node)).then_some(())?;
                 state.replicas.insert(node, Replica { log_length, ..NEW_REPLICA });
             }
             Action::Recover { node, peer_mask, has_current_map } => {
@@ -194,6 +202,7 @@ impl MembershipModel {
             hosts: self.memberships[1].voters.clone(),
             lost_hosts: Vec::new(),
             wiped_hosts: Vec::from_iter(state.wiped_node),
+            unavailable_voters: Vec::new(),
         };
         if has_current_map {
             context.hosts = state.hosts.iter().copied().collect();
@@ -205,13 +214,12 @@ impl MembershipModel {
         if self.variant == Variant::LostVoterNeedsNoHosts {
             context.hosts.clear();
         }
-        for peer in NODES.into_iter().filter(|peer| peer_mask & (1 << peer.0) != 0) {
+        for &peer in self.nodes.iter().filter(|peer| peer_mask & (1 << peer.0) != 0) {
             let replica = *state.replicas.get(&peer)?;
-            if context.accepts_report(replica.limit == Some(0))
-                || self.variant == Variant::NewReplicaTrustsAnyPeer
-            {
-                recovery.record_report(peer, 0, &self.create_report(replica));
-            }
+            let is_caught_up = replica.limit == Some(0)
+                || (is_new && self.variant == Variant::NewReplicaTrustsAnyPeer);
+            let report = self.create_report(replica);
+            recovery.record_report((peer, is_caught_up), 0, &report, context.condition);
         }
         if (is_new && self.variant == Variant::NewReplicaCountsItself)
             || (recovery.is_sole_voter() && self.variant == Variant::SoleVoterTrustsItself)
@@ -251,7 +259,7 @@ impl Model for MembershipModel {
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {
         use Action::*;
         actions.push(AppendEntry);
-        for node in NODES {
+        for &node in &self.nodes {
             let kinds =
                 [Replicate, AssignHost, UnassignHost, DeleteReplica, WipeDisk, LoseSnapshot];
             actions.extend(kinds.map(|action| action(node)));
@@ -259,7 +267,7 @@ impl Model for MembershipModel {
                 .extend((1..state.log_length).map(|log_length| RestoreDisk { node, log_length }));
         }
         for (&node, _) in state.replicas.iter().filter(|(_, replica)| replica.limit.is_none()) {
-            for peer_mask in (0..1 << NODES.len()).filter(|mask| mask & (1 << node.0) == 0) {
+            for peer_mask in (0..1 << self.nodes.len()).filter(|mask| mask & (1 << node.0) == 0) {
                 let recover = |has_current_map| Recover { node, peer_mask, has_current_map };
                 actions.extend([false, true].map(recover));
             }
@@ -272,8 +280,9 @@ impl Model for MembershipModel {
     }
 
     fn within_boundary(&self, state: &State) -> bool {
-        let is_host = |node: Option<NodeId>| node.is_some_and(|node| state.hosts.contains(&node));
-        !(is_host(state.restored_node) && is_host(state.wiped_node))
+        let nodes = BTreeSet::from_iter(state.restored_nodes.iter().chain(&state.wiped_node));
+        let host_count = nodes.into_iter().filter(|node| state.hosts.contains(node)).count();
+        host_count <= self.max_loss_count
     }
 
     fn properties(&self) -> Vec<Property<Self>> {
@@ -290,6 +299,23 @@ impl Model for MembershipModel {
 fn no_outdated_membership_regains_a_quorum() {
     let checker =
         MembershipModel::new(Variant::Correct, VOTER_SETS).checker().threads(4).spawn_bfs().join();
+    println!("{} states", checker.unique_state_count());
+    checker.assert_properties();
+}
+
+#[test]
+fn no_outdated_membership_regains_a_quorum_when_the_number_of_voters_changes() {
+    let model = MembershipModel::new(Variant::Correct, RESIZED_VOTER_SETS);
+    let checker = model.checker().threads(4).spawn_bfs().join();
+    println!("{} states", checker.unique_state_count());
+    checker.assert_properties();
+}
+
+#[test]
+#[ignore = "takes a minute"]
+fn no_outdated_membership_of_five_voters_regains_a_quorum_after_two_losses() {
+    let model = MembershipModel::new(Variant::Correct, FIVE_VOTER_SETS);
+    let checker = model.checker().threads(4).spawn_bfs().join();
     println!("{} states", checker.unique_state_count());
     checker.assert_properties();
 }

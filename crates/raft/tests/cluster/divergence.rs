@@ -1,14 +1,25 @@
 //! Replicas whose history or state differs from that of their group.
 
+use std::path::PathBuf;
 use std::time::Duration;
 
 use piecelog_proto::{NodeId, RpcError};
 use piecelog_runtime::FileSystem;
+use piecelog_sim_platform::Disk;
 use tokio::time::sleep;
 
 use crate::damaged_files::{read_file, write_file};
 use crate::fixture::{Cluster, create_command, list_segments, run_cluster};
 use crate::node::FOUNDERS;
+
+/// Returns the content of the files that a commit changes.
+pub async fn read_log_files(disk: &Disk) -> Vec<(bytes::Bytes, PathBuf)> {
+    let mut contents = Vec::new();
+    for path in list_segments(disk).into_iter().chain(["/raft/log-watermark".into()]) {
+        contents.push((read_file(disk, &path).await, path));
+    }
+    contents
+}
 
 /// Commits the number 5 on nodes 1 and 2, and stops node 1 after `stop_delay`. Nodes 2 and 3 then
 /// resume without that number, because the disk of node 2 has ignored its last flushes.
@@ -16,10 +27,7 @@ pub async fn lose_last_commit(cluster: &mut Cluster, stop_delay: Duration) {
     cluster.append_numbers(0..5).await;
     sleep(Duration::from_secs(3)).await;
     cluster.cut_power(&[3]);
-    let (disk, mut old_contents) = (cluster.get_disk(2).clone(), Vec::new());
-    for path in list_segments(&disk).into_iter().chain(["/raft/log-watermark".into()]) {
-        old_contents.push((read_file(&disk, &path).await, path));
-    }
+    let old_contents = read_log_files(cluster.get_disk(2)).await;
     cluster.append_numbers(5..6).await;
     cluster.cut_power(&[2]);
     if !stop_delay.is_zero() {
@@ -27,7 +35,7 @@ pub async fn lose_last_commit(cluster: &mut Cluster, stop_delay: Duration) {
     }
     cluster.cut_power(&[1]);
     for (content, path) in old_contents {
-        write_file(&disk, &path, content).await;
+        write_file(cluster.get_disk(2), &path, content).await;
     }
     cluster.start_nodes(&[2, 3]).await;
 }

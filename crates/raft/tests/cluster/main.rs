@@ -4,6 +4,7 @@
 mod damaged_files;
 mod divergence;
 mod failover;
+mod five_voters;
 mod fixture;
 mod former_members;
 mod full_disks;

@@ -5,7 +5,7 @@ use piecelog_proto::NodeId;
 use crate::fixture::{Cluster, create_command, run_cluster};
 use crate::node::{FOUNDERS, GROUPS};
 
-pub async fn change_voters(cluster: &Cluster, voters: [u64; 3]) {
+pub async fn change_voters<const N: usize>(cluster: &Cluster, voters: [u64; N]) {
     let voters = voters.map(NodeId).to_vec();
     let try_change = async || {
         let leader = cluster.get_replica(cluster.wait_for_leader().await);

@@ -8,7 +8,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use piecelog_proto::cluster::{ClusterMap, NodeState, QUORUM_COUNT, REPLICA_COUNT};
+use piecelog_proto::cluster::{ClusterMap, MIN_VOTER_COUNT, NodeState, compute_majority};
 use piecelog_proto::control::{
     FinishVoterChange, GetGroupAssignment, GroupAssignment, VoterChange, WaitForReplicas,
 };
@@ -39,7 +39,7 @@ impl<S: StateMachine> LeaderDuties<S> {
             tokio::join!(
                 duties.run_voter_changes(term),
                 duties.run_leader_returns(),
-                duties.hand_over_when_down()
+                duties.hand_over_when_unsuitable()
             );
         });
         tokio::select! {
@@ -48,7 +48,9 @@ impl<S: StateMachine> LeaderDuties<S> {
             () = lead => {}
         }
         // Fewer remaining voters could not keep a leader.
-        self.hand_over_leadership(QUORUM_COUNT).await;
+        let voter_count =
+            self.context.cluster_router.get_map().list_voters(self.replica.get_group()).len();
+        self.hand_over_leadership(compute_majority(voter_count)).await;
     }
 
     async fn run_voter_changes(&self, term: u64) {
@@ -58,7 +60,7 @@ impl<S: StateMachine> LeaderDuties<S> {
             // The map of a restarted node can be older than the group.
             let Some(hosts) = map.raft_groups.get(&group) else { return false };
             let voters = self.replica.get_status().voters;
-            hosts.len() > REPLICA_COUNT || hosts.iter().any(|host| !voters.contains(host))
+            map.has_voter_change(group) || hosts.iter().any(|host| !voters.contains(host))
         };
         while maps.wait_for(needs_change).await.is_ok() {
             if let Err(error) = self.execute_pending_change(term).await {
@@ -102,14 +104,14 @@ impl<S: StateMachine> LeaderDuties<S> {
             return Ok(());
         }
         let map = self.context.cluster_router.get_map();
-        let mut rival_count = 0;
-        for &host in hosts.iter().take(REPLICA_COUNT).filter(|host| !voters.contains(host)) {
+        let (mut rival_count, voter_count) = (0, map.list_voters(group).len().max(MIN_VOTER_COUNT));
+        for &host in hosts.iter().take(voter_count).filter(|host| !voters.contains(host)) {
             if map.nodes.get(&host).is_none_or(|info| !info.state.is_lost()) {
                 let status = fetch_replica_status(&self.context, host, group).await;
                 rival_count += usize::from(!status.is_ok_and(|status| status.last_index == 0));
             }
         }
-        if rival_count < QUORUM_COUNT {
+        if rival_count < compute_majority(voter_count) {
             return Ok(());
         }
         Err(RpcError::Refused(format!("voters {voters:?} do not descend from hosts {hosts:?}")))
@@ -117,18 +119,22 @@ impl<S: StateMachine> LeaderDuties<S> {
 
     async fn change_voters(&self, term: u64, change: &VoterChange) -> Result<(), RpcError> {
         let (group, map_version) = (self.replica.get_group(), change.map_version);
-        let current_voters = self.replica.get_status().voters;
+        let mut current_voters = self.replica.get_status().voters;
         let map = self.context.cluster_router.get_map();
         let mut new_voters = change.voters.clone();
         new_voters.retain(|voter| !current_voters.contains(voter));
-        new_voters.sort_by_key(|&voter| !map.is_node_up(voter));
-        for (index, &voter) in new_voters.iter().enumerate() {
+        let get_site = |node| map.nodes.get(&node).map(|info| &info.site);
+        let own_site = get_site(self.context.node_id);
+        new_voters.sort_by_key(|&voter| (!map.is_node_up(voter), get_site(voter) == own_site));
+        for voter in new_voters {
             let endpoint = self.context.cluster_router.get_endpoint(voter);
             let request = WaitForReplicas { map_version };
             self.context.call_node(&endpoint.ok_or(RpcError::StaleMap)?, &request).await?;
-            // A recovered group refuses writes, so its second voter must not wait for the third.
-            if let (0, &[sole_voter]) = (index, &current_voters[..]) {
-                self.replica.change_voters(term, vec![sole_voter, voter]).await?;
+            // A recovered group refuses writes with one voter, and tolerates no failure with two. These
+            // steps must not wait for further nodes.
+            if current_voters.len() < MIN_VOTER_COUNT.min(change.voters.len() - 1) {
+                current_voters.push(voter);
+                self.replica.change_voters(term, current_voters.clone()).await?;
             }
         }
         self.replica.change_voters(term, change.voters.clone()).await?;
@@ -146,8 +152,9 @@ impl<S: StateMachine> LeaderDuties<S> {
         let mut maps = self.context.cluster_router.subscribe_map();
         let find_target = |map: &ClusterMap| {
             let preferred = map.raft_groups.get(&group)?[0];
-            let is_usable =
-                map.is_node_up(preferred) && map.nodes[&preferred].state == NodeState::Active;
+            let is_usable = map.is_node_up(preferred)
+                && map.nodes[&preferred].state == NodeState::Active
+                && map.may_lead(preferred);
             (is_usable && preferred != self.context.node_id).then_some(preferred)
         };
         loop {
@@ -164,10 +171,16 @@ impl<S: StateMachine> LeaderDuties<S> {
 
     /// A log leader that the map lists as down has a quorum, but no link to the root leader. It
     /// would block the creation and deletion of files, and its own replacement.
-    async fn hand_over_when_down(&self) {
+    ///
+    /// A node that only breaks ties between sites wins an election if it has the longest log.
+    async fn hand_over_when_unsuitable(&self) {
+        let (node, is_root) = (self.context.node_id, self.replica.get_group() == GroupId::ROOT);
         let mut maps = self.context.cluster_router.subscribe_map();
-        let is_down = |map: &Arc<ClusterMap>| !map.is_node_up(self.context.node_id);
-        while self.replica.get_group() != GroupId::ROOT && maps.wait_for(is_down).await.is_ok() {
+        let is_unsuitable = |map: &Arc<ClusterMap>| {
+            (!is_root && !map.is_node_up(node))
+                || (map.nodes.contains_key(&node) && !map.may_lead(node))
+        };
+        while maps.wait_for(is_unsuitable).await.is_ok() {
             let _ = timeout(RETRY_DELAY, self.hand_over_leadership(1)).await;
             sleep(RETRY_DELAY).await;
         }
@@ -181,6 +194,9 @@ impl<S: StateMachine> LeaderDuties<S> {
         targets.retain(|&voter| voter != self.context.node_id && map.is_node_up(voter));
         if targets.len() < min_target_count {
             return;
+        }
+        if !map.may_lead(self.context.node_id) || targets.iter().any(|&voter| map.may_lead(voter)) {
+            targets.retain(|&voter| map.may_lead(voter));
         }
         let mut leadership = self.replica.watch_leadership();
         for &target in targets.iter().cycle().skip(self.replica.get_group().0.into()) {

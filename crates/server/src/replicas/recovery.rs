@@ -10,7 +10,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use piecelog_history::Command;
 use piecelog_log_service::LogMachine;
-use piecelog_proto::cluster::{ClusterMap, CounterSkip, REPLICA_COUNT};
+use piecelog_proto::cluster::{ClusterMap, CounterSkip, compute_majority};
 use piecelog_proto::membership::{RecoverGroups, RecoveredGroups};
 use piecelog_proto::{GroupId, NodeId, RpcError};
 use piecelog_raft::Replica;
@@ -64,8 +64,8 @@ impl ReplicaManager {
         Ok(result)
     }
 
-    /// A copy of this node's disk may predate one of its log groups. If the node is the last voter
-    /// and no host has any state of the group, the recovery continues from the founding state.
+    /// A copy of this node's disk may predate one of its log groups. If the node is the first of a
+    /// surviving minority and no host has any state of the group, it continues from the founding state.
     /// Fails with `StaleMap`, which the caller retries, until each such replica is in that state.
     async fn refound_empty_groups(
         &self,
@@ -74,20 +74,21 @@ impl ReplicaManager {
     ) -> Result<(), RpcError> {
         let (statuses, mut result) = (self.host.list_replica_statuses(), Ok(()));
         for group in map.list_log_groups() {
-            let hosts = &map.raft_groups[&group];
-            let voters = Vec::from_iter(hosts.iter().copied().take(REPLICA_COUNT));
+            let (voters, node) = (map.list_voters(group), self.context.node_id);
             let is_survivor = |node: &&NodeId| !lost_nodes.contains(node);
-            if !voters.iter().filter(is_survivor).eq([&self.context.node_id])
+            if voters.iter().find(is_survivor) != Some(&node)
+                || voters.iter().filter(is_survivor).count() >= compute_majority(voters.len())
                 || statuses.iter().any(|status| status.group == group && status.last_index > 0)
             {
                 continue;
             }
             let mut is_empty = true;
-            for &host in hosts.iter().skip(REPLICA_COUNT).filter(is_survivor) {
+            let survivors = map.raft_groups[&group].iter().filter(is_survivor);
+            for &host in survivors.filter(|&&host| host != node) {
                 is_empty &= fetch_replica_status(&self.context, host, group).await?.last_index == 0;
             }
             if is_empty {
-                self.groups_to_refound.lock().insert(group, voters);
+                self.groups_to_refound.lock().insert(group, voters.to_vec());
                 result = Err(RpcError::StaleMap);
             }
         }

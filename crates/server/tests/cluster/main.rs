@@ -12,6 +12,7 @@ mod directory_tag_faults;
 mod directory_tags;
 mod diverged_replicas;
 mod failed_reads;
+mod five_voters;
 mod fixture;
 mod format_versions;
 mod formation;

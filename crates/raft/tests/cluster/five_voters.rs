@@ -1,0 +1,196 @@
+//! Groups of five voters, of which any two may be down or lose data.
+
+use std::path::Path;
+use std::time::Duration;
+
+use itertools::{Itertools, iproduct};
+use piecelog_proto::NodeId;
+use piecelog_sim_platform::DiskImage;
+use tokio::time::{Instant, sleep};
+
+use crate::damaged_files::write_file;
+use crate::divergence::read_log_files;
+use crate::fixture::{Cluster, create_command, list_segments, run_cluster};
+use crate::membership::change_voters;
+
+const VOTERS: [u64; 5] = [1, 2, 3, 4, 5];
+
+/// Runs `scenario` once five voters have the numbers below 5, and node 1 leads.
+fn run_five_voters(seed: u64, scenario: impl AsyncFnOnce(&mut Cluster)) {
+    run_cluster(seed, async |cluster| {
+        cluster.start_nodes(&[4, 5]).await;
+        change_voters(cluster, VOTERS).await;
+        cluster.founders.clear();
+        cluster.append_numbers(0..5).await;
+        sleep(Duration::from_secs(3)).await;
+        assert_eq!(cluster.find_leader(), Some(1));
+        scenario(cluster).await;
+    });
+}
+
+/// Commits the numbers from 5 to 9 so slowly that a stopped node misses too many disk generations to
+/// confirm any other.
+async fn append_slowly(cluster: &Cluster) {
+    for number in 5..10 {
+        cluster.append_numbers(number..number + 1).await;
+        sleep(Duration::from_secs(2)).await;
+    }
+}
+
+#[test]
+fn a_disk_that_ignored_its_last_flushes_loses_nothing_while_another_voter_is_down() {
+    for (seed, restarts_holder) in iproduct!(0..10, [false, true]) {
+        run_five_voters(seed, async |cluster| {
+            cluster.cut_power(&[4, 5]);
+            let old_contents = read_log_files(cluster.get_disk(2)).await;
+            cluster.append_numbers(5..6).await;
+            cluster.cut_power(&[1, 2]);
+            for (content, path) in old_contents {
+                write_file(cluster.get_disk(2), &path, content).await;
+            }
+            cluster.start_nodes(if restarts_holder { &[2, 3, 4, 5] } else { &[2, 4, 5] }).await;
+            cluster.append_numbers(6..7).await;
+            cluster.wait_for_numbers(&[2, 3, 4, 5], 7).await;
+        });
+    }
+}
+
+#[test]
+fn any_three_voters_resume_after_a_power_loss_although_one_had_no_contact() {
+    for survivors in VOTERS.into_iter().combinations(3) {
+        run_five_voters(0, async |cluster| {
+            cluster.cut_power(&[5]);
+            append_slowly(cluster).await;
+            cluster.cut_power(&VOTERS);
+            cluster.start_nodes(&survivors).await;
+            cluster.append_numbers(10..11).await;
+            cluster.wait_for_numbers(&survivors, 11).await;
+        });
+    }
+}
+
+/// To nodes 4 and 5, node 3 looks the same if it was restored from a volume snapshot.
+#[test]
+fn a_voter_that_no_survivor_can_confirm_waits_for_a_witness() {
+    run_five_voters(0, async |cluster| {
+        cluster.cut_power(&[4, 5]);
+        append_slowly(cluster).await;
+        cluster.cut_power(&VOTERS);
+        cluster.start_nodes(&[3, 4, 5]).await;
+        sleep(Duration::from_secs(10)).await;
+        assert_eq!(cluster.find_leader(), None);
+        assert_eq!(cluster.get_replica(3).get_status().awaited_nodes, [1, 2].map(NodeId));
+        cluster.start_nodes(&[2]).await;
+        cluster.append_numbers(10..11).await;
+        cluster.wait_for_numbers(&[2, 4, 5], 11).await;
+    });
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Fault {
+    Down,
+    Restored,
+    Emptied,
+    CorruptLog,
+    CorruptSnapshot,
+}
+
+#[test]
+fn any_two_voters_may_be_down_or_lose_data() {
+    use Fault::*;
+    let faults = [Down, Restored, Emptied, CorruptLog, CorruptSnapshot];
+    for (first, second, is_power_lost) in iproduct!(faults, faults, [false, true]) {
+        println!("{first:?} and {second:?}, power loss: {is_power_lost}");
+        run_five_voters(0, async |cluster| {
+            let backups = [1, 2].map(|id| cluster.get_disk(id).copy_files());
+            cluster.cut_power(&[4, 5]);
+            cluster.append_numbers(5..20).await;
+            sleep(Duration::from_millis(200)).await;
+            cluster.cut_power(if is_power_lost { &[1, 2, 3] } else { &[1, 2] });
+            let mut running = if is_power_lost { vec![3, 4, 5] } else { vec![4, 5] };
+            for ((id, fault), backup) in [(1, first), (2, second)].into_iter().zip(backups) {
+                let disk = cluster.get_disk(id);
+                match fault {
+                    Down => continue,
+                    Restored => disk.restore_files(backup),
+                    Emptied => disk.restore_files(DiskImage::default()),
+                    CorruptLog => disk.flip_bit(&list_segments(disk)[0], 12 * 4096 + 41),
+                    CorruptSnapshot => disk.flip_bit(Path::new("/raft/snapshots/1.snapshot"), 10),
+                }
+                running.push(id);
+            }
+            cluster.start_nodes(&running).await;
+            cluster.append_numbers(20..25).await;
+            cluster.wait_for_numbers(&[3, 4, 5], 25).await;
+
+            cluster
+                .start_nodes(&Vec::from_iter([1, 2].into_iter().filter(|id| !running.contains(id))))
+                .await;
+            cluster.wait_for_numbers(&VOTERS, 25).await;
+            sleep(Duration::from_secs(1)).await;
+            cluster.cut_power(&[3, 4]);
+            cluster.append_numbers(25..30).await;
+        });
+    }
+}
+
+#[test]
+fn two_restored_voters_wait_for_the_third_with_the_lost_commits() {
+    run_five_voters(0, async |cluster| {
+        let backups = [2, 3].map(|id| (id, cluster.get_disk(id).copy_files()));
+        cluster.cut_power(&[4, 5]);
+        cluster.append_numbers(5..10).await;
+        cluster.cut_power(&VOTERS);
+        backups.into_iter().for_each(|(id, backup)| cluster.get_disk(id).restore_files(backup));
+        cluster.start_nodes(&[2, 3, 4, 5]).await;
+        sleep(Duration::from_secs(10)).await;
+        assert_eq!(cluster.find_leader(), None);
+        cluster.start_nodes(&[1]).await;
+        cluster.wait_for_numbers(&VOTERS, 10).await;
+    });
+}
+
+#[test]
+fn nobody_waits_for_the_longest_log_of_a_voter_that_is_blocked() {
+    run_five_voters(0, async |cluster| {
+        cluster.cut_power(&[2, 3, 4, 5]);
+        cluster.get_replica(1).propose(create_command(100), drop);
+        sleep(Duration::from_millis(100)).await;
+        cluster.cut_power(&[1]);
+        cluster.get_disk(1).restore_files(cluster.get_disk(1).copy_files());
+        cluster.start_nodes(&[1, 3, 4, 5]).await;
+        cluster.append_numbers(5..10).await;
+        cluster.wait_for_numbers(&[3, 4, 5], 10).await;
+    });
+}
+
+/// Checks that a command commits on the other voters within `limit_ms` after `inject_fault` has hit
+/// the leader and one follower, as when a site fails.
+fn check_failover(limit_ms: u128, inject_fault: impl Fn(&mut Cluster, &str, &str)) {
+    for (seed, follower) in iproduct!(0..5, 2..=5) {
+        run_five_voters(seed, async |cluster| {
+            cluster.append_numbers(5..10 + seed).await;
+            let others = VOTERS.into_iter().filter(|&id| id != 1 && id != follower);
+            for (inside, outside) in iproduct!([1, follower], others.clone()) {
+                inject_fault(cluster, &inside.to_string(), &outside.to_string());
+            }
+            let start_time = Instant::now();
+            let has_leader = async || others.clone().any(|id| cluster.find_leader() == Some(id));
+            cluster.wait_until("a leader at another site", has_leader).await;
+            cluster.append_numbers(100..101).await;
+            let elapsed_ms = start_time.elapsed().as_millis();
+            assert!(elapsed_ms < limit_ms, "seed {seed}, follower {follower}: {elapsed_ms} ms");
+        });
+    }
+}
+
+#[test]
+fn the_leader_of_a_site_that_fails_or_is_cut_off_is_replaced() {
+    check_failover(700, |cluster, inside, _| cluster.cut_power(&[inside.parse().unwrap()]));
+    for (blocks_sending, blocks_receiving) in [(true, true), (true, false), (false, true)] {
+        check_failover(900, |cluster, inside, outside| {
+            cluster.simulation.network.set_link_blocked(inside, outside, blocks_sending);
+            cluster.simulation.network.set_link_blocked(outside, inside, blocks_receiving);
+        });
+    }
+}
