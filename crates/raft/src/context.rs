@@ -16,6 +16,7 @@ use tokio::time::{Instant, timeout};
 
 use crate::RaftOptions;
 use crate::driver::Event;
+use crate::heartbeat_gaps::HeartbeatGaps;
 use crate::message::{Envelope, FetchSnapshotFrame};
 use crate::pacer::Pacer;
 use crate::replica::wait_for_completion;
@@ -44,6 +45,7 @@ pub(crate) struct HostContext {
     pub snapshot_permit: Arc<Semaphore>,
     /// Lets one replica at a time compute the digest of its state.
     pub digest_permit: Arc<Semaphore>,
+    pub heartbeat_gaps: Mutex<HeartbeatGaps>,
     pub drivers: RwLock<BTreeMap<GroupId, Arc<DriverHandle>>>,
     /// The time at which an operator last declared each node lost.
     pub lost_nodes: Mutex<BTreeMap<NodeId, Instant>>,

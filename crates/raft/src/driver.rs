@@ -105,6 +105,10 @@ struct Driver<S: StateMachine> {
     last_fast_time: Instant,
     /// For how many ticks this node has led without a responsive quorum.
     isolated_tick_count: usize,
+    /// The time by which the timeouts of elections are currently longer than their options.
+    timeout_extension: Duration,
+    /// For how many ticks the election timer has been held since it was last reset.
+    held_tick_count: usize,
     /// The leader's request that this node take over.
     transfer_request: Option<Message>,
 
@@ -210,6 +214,8 @@ impl<S: StateMachine> Driver<S> {
             earlier_committed_indexes: [0; 2],
             last_fast_time: Instant::now(),
             isolated_tick_count: 0,
+            timeout_extension: Duration::ZERO,
+            held_tick_count: 0,
             transfer_request: None,
             pending_writes: VecDeque::new(),
             submitted_state: DurableState::default(),
@@ -292,6 +298,7 @@ impl<S: StateMachine> Driver<S> {
         self.schedule_state_check();
         self.submit_idle_state();
         self.release_log();
+        self.update_timeout_extension();
         self.check_isolation();
         self.tick_election_timer();
         self.check_own_speed();

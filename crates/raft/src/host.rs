@@ -111,6 +111,7 @@ impl RaftHost {
             digest_permit: Arc::new(Semaphore::new(1)),
             drivers: Default::default(),
             lost_nodes: Mutex::default(),
+            heartbeat_gaps: Default::default(),
             wiped_nodes: Mutex::default(),
             verification_lock: Default::default(),
         });

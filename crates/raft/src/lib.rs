@@ -20,6 +20,7 @@ mod applier;
 mod completion;
 mod context;
 mod driver;
+mod heartbeat_gaps;
 mod history;
 mod host;
 mod legacy;

@@ -11,6 +11,8 @@ pub struct RaftOptions {
     pub leader_timeout: Duration,
     /// The time that an election may take, and for which a leader may have no answer from a quorum.
     pub election_timeout: Duration,
+    /// Both timeouts grow by up to this much while heartbeats are often late.
+    pub max_timeout_extension: Duration,
     /// A restarted replica whose disk is intact waits this long for a silent member.
     pub recovery_timeout: Duration,
     /// A leader whose disk or network is slower than a follower's for this long steps down.
@@ -45,6 +47,7 @@ impl Default for RaftOptions {
             tick_interval: Duration::from_millis(50),
             leader_timeout: Duration::from_millis(250),
             election_timeout: Duration::from_millis(400),
+            max_timeout_extension: Duration::from_millis(750),
             recovery_timeout: Duration::from_millis(500),
             slow_leader_timeout: Duration::from_millis(1500),
             slow_round_trip: Duration::from_millis(40),

@@ -25,14 +25,15 @@ impl DelayFilter {
         sender_uptime: Duration,
         byte_count: usize,
         election_timeout: Duration,
+        timeout_extension: Duration,
     ) -> bool {
         if let Some((last_time, last_uptime)) = self.last_accepted {
             let silence = last_time.elapsed();
             let added_delay = silence.saturating_sub(sender_uptime.saturating_sub(last_uptime));
             // Without hysteresis, a delay near the limit would cause retransmissions but no election.
             let max_delay = election_timeout * if self.is_discarding { 2 } else { 3 } / 8;
-            self.is_discarding = added_delay > max_delay
-                && silence < election_timeout * 2
+            self.is_discarding = added_delay > max_delay + timeout_extension
+                && silence < election_timeout * 2 + timeout_extension
                 && (self.is_discarding || byte_count <= MAX_TRIGGER_BYTES);
             if self.is_discarding {
                 return false;
@@ -53,7 +54,12 @@ mod tests {
     async fn filter_late_messages(byte_counts: [usize; 2]) -> [bool; 2] {
         let mut filter = DelayFilter::default();
         let mut accept_message = |byte_count| {
-            filter.accept_message(Duration::ZERO, byte_count, Duration::from_millis(400))
+            filter.accept_message(
+                Duration::ZERO,
+                byte_count,
+                Duration::from_millis(400),
+                Duration::ZERO,
+            )
         };
         assert!(accept_message(0));
         tokio::time::sleep(Duration::from_millis(200)).await;

@@ -14,12 +14,34 @@ const RETRY_JITTER_TICKS: u64 = 4;
 const CONNECTION_CHECK_TICKS: usize = 2;
 
 impl<S: StateMachine> Driver<S> {
+    pub(super) fn update_timeout_extension(&mut self) {
+        let (uptime, options) = (self.host.start_time.elapsed(), &self.host.options);
+        self.timeout_extension = self.host.heartbeat_gaps.lock().compute_extension(uptime, options);
+    }
+
+    pub(super) fn count_extension_ticks(&self) -> usize {
+        self.timeout_extension.div_duration_f64(self.host.options.tick_interval) as usize
+    }
+
+    /// The library's timeouts are fixed, so this cancels the next tick of its timer. It does so only
+    /// once a killed leader can be detected, and not during a transfer, for which commands wait.
+    fn hold_election_timer(&mut self) {
+        let (extension_ticks, raft) = (self.count_extension_ticks(), &mut self.node.raft);
+        if raft.election_elapsed != CONNECTION_CHECK_TICKS {
+            self.held_tick_count = 0;
+        } else if self.held_tick_count < extension_ticks && raft.lead_transferee.is_none() {
+            self.held_tick_count += 1;
+            raft.election_elapsed -= 1;
+        }
+    }
+
     pub(super) fn tick_election_timer(&mut self) {
         self.expire_silent_leader();
         // A pre-vote disturbs nobody, so it is repeated early.
         if self.node.raft.state == StateRole::PreCandidate || self.is_leader_disconnected() {
             self.expire_leader_timeout();
         }
+        self.hold_election_timer();
         if self.is_leader() || self.may_campaign() {
             // This overrides the library's choice, which does not come from the environment.
             let timeout_ticks = self.choose_election_timeout();

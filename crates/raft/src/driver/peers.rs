@@ -32,6 +32,8 @@ pub(super) struct Peer {
     pub is_caught_up: bool,
     /// The index of the digest in the last probe of the peer, or 0. `None` before its first probe.
     pub digest_index: Option<u64>,
+    /// The arrival time and the term of the last heartbeat, or of the last response to one.
+    last_heartbeat: Option<(Instant, u64)>,
     delay_filter: DelayFilter,
 }
 
@@ -58,6 +60,7 @@ impl<S: StateMachine> Driver<S> {
         peer.contact_time = peer.message_time.filter(|_| is_current);
         if peer.incarnation.replace(incarnation).is_some_and(|old| old != incarnation) {
             (peer.is_caught_up, peer.delay_filter) = (false, DelayFilter::default());
+            peer.last_heartbeat = None;
             self.state_checks.comparisons.remove_peer(sender);
             self.reset_peer(sender);
         } else if self.state_checks.comparisons.conflicting_peers().contains(&sender) {
@@ -92,12 +95,27 @@ impl<S: StateMachine> Driver<S> {
 
     /// Returns false for a message of a leader that has suddenly become slow.
     fn check_delay(&mut self, message: &Message, sender_uptime: Duration) -> bool {
+        self.measure_heartbeat_gap(message);
         if !matches!(message.msg_type, MessageType::MsgAppend | MessageType::MsgHeartbeat) {
             return true;
         }
         let byte_count = message.entries.iter().map(|entry| entry.data.len()).sum();
         let filter = &mut self.peers.entry(NodeId(message.from)).or_default().delay_filter;
-        filter.accept_message(sender_uptime, byte_count, self.host.options.election_timeout)
+        let election_timeout = self.host.options.election_timeout;
+        filter.accept_message(sender_uptime, byte_count, election_timeout, self.timeout_extension)
+    }
+
+    fn measure_heartbeat_gap(&mut self, message: &Message) {
+        use MessageType::{MsgHeartbeat, MsgHeartbeatResponse};
+        if matches!(message.msg_type, MsgHeartbeat | MsgHeartbeatResponse)
+            && let Some(peer) = self.peers.get_mut(&NodeId(message.from))
+            && let now = Instant::now()
+            && let Some((time, term)) = peer.last_heartbeat.replace((now, message.term))
+            && term == message.term
+        {
+            let (uptime, options) = (now - self.host.start_time, &self.host.options);
+            self.host.heartbeat_gaps.lock().record_gap(now - time, uptime, options);
+        }
     }
 
     /// Treats `peer`, with which this replica conflicts, as if it had stopped.

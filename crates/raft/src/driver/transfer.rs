@@ -31,7 +31,7 @@ impl<S: StateMachine> Driver<S> {
         let is_reachable = |voter| voter == self.host.node || self.is_responsive(voter);
         let is_isolated = self.is_leader() && !self.membership.has_quorum(is_reachable);
         let tick_count = if is_isolated { self.isolated_tick_count + 1 } else { 0 };
-        let election_ticks = self.node.raft.election_timeout();
+        let election_ticks = self.node.raft.election_timeout() + self.count_extension_ticks();
         if is_isolated && tick_count + RESPONSIVE_TICKS > election_ticks {
             // A follower that answers is on this node's side of the partition.
             let followers = self.membership.voters.iter().filter(|&&voter| !is_reachable(voter));

@@ -2,11 +2,13 @@
 
 use std::time::Duration;
 
+use futures::future::join_all;
 use piecelog_proto::NodeId;
 use piecelog_sim_platform::DiskFaults;
 use tokio::time::{Instant, sleep};
 
 use crate::fixture::{Cluster, run_cluster};
+use crate::node::FOUNDERS;
 
 /// Checks that another node leads within `limit_ms` after `inject_fault` has hit node 1.
 fn check_failover(limit_ms: u128, inject_fault: impl Fn(&mut Cluster)) {
@@ -101,4 +103,66 @@ fn a_follower_that_receives_nothing_is_not_caught_up() {
         sleep(Duration::from_secs(3)).await;
         assert!(!is_caught_up().await);
     });
+}
+
+/// Takes about half of the time of each node for a minute, in pauses whose lengths are exponentially
+/// distributed. Returns the number of elections.
+async fn count_elections_during_pauses(cluster: &Cluster, mean_pause: Duration) -> u64 {
+    let get_term = async || cluster.get_replica(cluster.wait_for_leader().await).get_status().term;
+    let (start_term, end_time) = (get_term().await, Instant::now() + Duration::from_secs(60));
+    let random = &cluster.simulation.random;
+    let sample_duration = || mean_pause.mul_f64(-random.sample_range(1e-9..1.0_f64).ln());
+    join_all(FOUNDERS.map(async |id| {
+        while Instant::now() < end_time {
+            sleep(sample_duration()).await;
+            cluster.machines[&id].pause_process();
+            sleep(sample_duration()).await;
+            cluster.machines[&id].resume_process();
+        }
+    }))
+    .await;
+    get_term().await - start_term
+}
+
+#[test]
+fn frequent_pauses_of_all_nodes_cause_few_elections() {
+    for mean_pause in [50, 100, 200].map(Duration::from_millis) {
+        let [fixed_count, extended_count] = [false, true].map(|is_extended| {
+            let counts = (0..5).map(|seed| {
+                run_cluster(seed, async |cluster| {
+                    cluster.max_timeout_extension *= u32::from(is_extended);
+                    cluster.start_nodes(&FOUNDERS).await;
+                    count_elections_during_pauses(cluster, mean_pause).await
+                })
+            });
+            counts.sum::<u64>()
+        });
+        println!(
+            "{mean_pause:?}: {fixed_count} elections in 300 s, or {extended_count} with the extension"
+        );
+        assert!(4 * extended_count <= fixed_count);
+    }
+}
+
+#[test]
+fn frequent_pauses_delay_only_the_replacement_of_a_silent_leader_and_only_for_a_while() {
+    for (idle_seconds, is_killed, limit_ms) in [(1, true, 450), (1, false, 1230), (31, false, 480)]
+    {
+        for seed in 0..5 {
+            run_cluster(seed, async |cluster| {
+                count_elections_during_pauses(cluster, Duration::from_millis(200)).await;
+                sleep(Duration::from_secs(idle_seconds)).await;
+                let leader = cluster.wait_for_leader().await;
+                if is_killed {
+                    cluster.kill_node(leader)
+                } else {
+                    cluster.cut_power(&[leader])
+                }
+                let start_time = Instant::now();
+                cluster.wait_for_leader().await;
+                let elapsed_ms = start_time.elapsed().as_millis();
+                assert!(elapsed_ms < limit_ms, "seed {seed} took {elapsed_ms} of {limit_ms} ms");
+            });
+        }
+    }
 }

@@ -83,6 +83,7 @@ pub struct Cluster {
     /// The nodes that found the groups of which they have no replica.
     pub founders: Vec<u64>,
     pub snapshot_frame_bytes: usize,
+    pub max_timeout_extension: Duration,
 }
 
 /// Runs `scenario` on a cluster that truncates its log after about 100 commands.
@@ -102,6 +103,7 @@ impl Cluster {
             map,
             founders: FOUNDERS.to_vec(),
             snapshot_frame_bytes: 256,
+            max_timeout_extension: RaftOptions::default().max_timeout_extension,
         };
         cluster.start_nodes(&FOUNDERS).await;
         cluster
@@ -113,6 +115,7 @@ impl Cluster {
             log_bytes: 256 << 10,
             retained_entry_bytes: 1000,
             snapshot_frame_bytes: self.snapshot_frame_bytes,
+            max_timeout_extension: self.max_timeout_extension,
             ..RaftOptions::default()
         };
         let settings = NodeSettings {
