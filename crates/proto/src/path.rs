@@ -18,6 +18,14 @@ pub fn is_temporary_name(name: &str) -> bool {
     })
 }
 
+/// Starts the names at which `piecelog sync` builds and moves files.
+pub const SYNC_NAME_PREFIX: &str = ".piecelog-sync-";
+
+/// Returns whether a file with this `name` is no part of its tree, so that directory tags omit it.
+pub fn is_unpublished_name(name: &str) -> bool {
+    is_temporary_name(name) || name.starts_with(SYNC_NAME_PREFIX)
+}
+
 /// An absolute UTF-8 path without empty, `.` or `..` components and without a trailing slash.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(try_from = "String")]

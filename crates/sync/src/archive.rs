@@ -20,7 +20,7 @@ use self::bucket::Bucket;
 pub use self::collection::CollectionSchedule;
 use self::content::ArchiveContent;
 pub use self::directory_bucket::DirectoryBucket;
-use self::manifest::Manifest;
+use self::manifest::{Manifest, read_tree};
 pub use self::s3_bucket::{S3Bucket, S3Options};
 pub use self::update::ArchiveUpdate;
 use crate::content::{Content, Source, Target};
@@ -48,6 +48,11 @@ impl Archive {
 
     pub fn has_content(&self, identity: Identity, version: u64) -> bool {
         self.manifest.get_content(identity, version).is_some()
+    }
+
+    pub async fn load_tagged_tree(&self, directory: Identity, version: u64) -> Result<Tree> {
+        let object = self.manifest.get_tagged_tree(directory, version);
+        read_tree(&self.bucket, object.context("the archive lacks the tree of this tag")?).await
     }
 
     pub async fn open_content(&self, identity: Identity, version: u64) -> Result<Arc<dyn Content>> {
@@ -82,6 +87,10 @@ impl Source for CompleteArchive {
         let archive = archive.context("it has no archive that `piecelog sync` has completed")?;
         self.scanned.replace(Some(archive.clone()));
         Ok(archive.get_tree().clone())
+    }
+
+    async fn load_tagged_tree(&self, directory: Identity, version: u64) -> Result<Tree> {
+        self.get_scanned()?.load_tagged_tree(directory, version).await
     }
 
     async fn open_content(&self, identity: Identity, version: u64) -> Result<Arc<dyn Content>> {

@@ -27,7 +27,10 @@ pub trait Source {
     /// Describes the current tree. It omits an entry that it cannot read, and records that in `pass`.
     async fn scan_tree(&self, pass: &Pass) -> Result<Tree>;
 
-    /// Opens a version that the last scan has listed.
+    /// Returns the tree of a directory tag that the last scan has listed. It has no tags itself.
+    async fn load_tagged_tree(&self, directory: Identity, version: u64) -> Result<Tree>;
+
+    /// Opens a version that the last scan, or a tagged tree since then, has listed.
     async fn open_content(&self, identity: Identity, version: u64) -> Result<Arc<dyn Content>>;
 }
 

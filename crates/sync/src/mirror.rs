@@ -12,7 +12,7 @@ use futures::{StreamExt, stream};
 
 use crate::content::Source;
 use crate::pass::{MAX_CONCURRENT_INODES, Pass};
-use crate::tree::{Identity, Node, Tree, list_ancestors, split_path};
+use crate::tree::{Identity, Node, Tree, is_within, list_ancestors, split_path};
 
 pub const OVERWRITE_HINT: &str = "use --overwrite to replace it";
 
@@ -29,7 +29,7 @@ pub struct Entry {
 }
 
 impl Entry {
-    fn is_owned(&self) -> bool {
+    pub fn is_owned(&self) -> bool {
         self.origin.is_some() && !self.is_modified
     }
 }
@@ -81,6 +81,15 @@ pub trait Mirror {
     async fn remove_temporary_entry(&self, temporary_path: &str) -> Result<()>;
 }
 
+/// What an update removes even without `delete`.
+#[derive(Clone, Copy, Default)]
+pub struct Removals<'a> {
+    /// The directories that must have no owned entry which the tree lacks.
+    pub exact_directories: &'a [&'a str],
+    /// The tree of a later update in this pass. The copies of its files keep a temporary path.
+    pub final_tree: Option<&'a Tree>,
+}
+
 /// Changes the `entries` of `mirror` into those of `tree`. Returns the inodes that have failed.
 pub async fn update_mirror(
     pass: &Pass,
@@ -88,6 +97,7 @@ pub async fn update_mirror(
     tree: &Tree,
     mirror: &dyn Mirror,
     mut entries: BTreeMap<String, Entry>,
+    removals: Removals<'_>,
 ) -> BTreeSet<Identity> {
     let prefix = format!("{}{:016x}-", mirror.get_temporary_prefix(), pass.hash_source_name());
     let is_temporary = |path: &String, _: &mut Entry| path.starts_with(&prefix);
@@ -96,6 +106,7 @@ pub async fn update_mirror(
         pass,
         tree,
         mirror,
+        removals,
         prefix,
         entries,
         temporary_entries,
@@ -118,6 +129,7 @@ struct Update<'a> {
     pass: &'a Pass,
     tree: &'a Tree,
     mirror: &'a dyn Mirror,
+    removals: Removals<'a>,
     /// The start of each temporary path of this source.
     prefix: String,
     entries: BTreeMap<String, Entry>,
@@ -147,7 +159,13 @@ impl<'a> Update<'a> {
     }
 
     fn is_blocked(&self, path: &str) -> bool {
-        list_ancestors(path).any(|ancestor| self.blocked_paths.contains(ancestor))
+        list_ancestors(path).chain([""]).any(|ancestor| self.blocked_paths.contains(ancestor))
+    }
+
+    /// Returns whether only a later update needs the file `identity`.
+    fn is_deferred(&self, identity: Identity) -> bool {
+        let node = self.removals.final_tree.and_then(|tree| tree.nodes.get(&identity));
+        node.is_some_and(|node| node.get_file().is_some()) && !self.paths.contains_key(&identity)
     }
 
     /// A copy that has none of its new paths gets a temporary link, since another may take its old ones.
@@ -164,7 +182,7 @@ impl<'a> Update<'a> {
             }
         }
         moved.retain(|identity, (_, entry)| {
-            self.paths.contains_key(identity)
+            (self.paths.contains_key(identity) || self.is_deferred(*identity))
                 && !self.copies.contains_key(identity)
                 && self.may_replace(entry)
         });
@@ -202,15 +220,17 @@ impl<'a> Update<'a> {
         let may_delete = self.pass.may_delete();
         let is_obsolete = |(path, entry): &(&String, &Entry)| {
             let has_conflict = self.has_kind_conflict(path, entry);
-            let is_moved = entry.origin.is_some_and(|origin| {
-                self.paths.contains_key(&origin) && !self.failed.contains(&origin)
-            });
+            let is_moved = entry.origin.is_some_and(|origin| self.paths.contains_key(&origin));
+            let has_failed = entry.origin.is_some_and(|origin| self.failed.contains(&origin));
+            let mut exact_directories = self.removals.exact_directories.iter();
+            let may_delete =
+                may_delete || exact_directories.any(|directory| is_within(path, directory));
             let is_replaceable_file = self.pass.options.overwrite && !entry.is_directory;
             match (has_conflict, self.tree.entries.contains_key(*path)) {
                 _ if has_conflict != only_kind_conflicts => false,
                 (true, true) if is_replaceable_file => true,
                 (false, true) => false,
-                _ => entry.is_owned() && (is_moved || may_delete),
+                _ => entry.is_owned() && !has_failed && (is_moved || may_delete),
             }
         };
         let obsolete = self.entries.iter().filter(is_obsolete);
@@ -325,11 +345,13 @@ impl<'a> Update<'a> {
         Ok(())
     }
 
-    /// Keeps the entries from which the copy of a failed inode can resume.
+    /// Keeps the entries from which the copy of a failed or deferred inode can resume.
     async fn remove_temporary_entries(&self) {
         let remove_entry = async |path: &String| {
             let identity = path[self.prefix.len()..].split('.').next().unwrap_or_default();
-            if !Identity::try_from(identity.to_owned()).is_ok_and(|id| self.failed.contains(&id)) {
+            let is_needed =
+                |identity| self.failed.contains(&identity) || self.is_deferred(identity);
+            if !Identity::try_from(identity.to_owned()).is_ok_and(is_needed) {
                 self.pass.check_result(path, self.mirror.remove_temporary_entry(path).await);
             }
         };

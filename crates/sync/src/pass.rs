@@ -76,7 +76,11 @@ impl Pass {
     }
 
     pub fn has_failures(&self) -> bool {
-        !self.failures.borrow().is_empty()
+        self.count_failures() > 0
+    }
+
+    pub fn count_failures(&self) -> usize {
+        self.failures.borrow().len()
     }
 
     /// Records an error as the failure of `path`, after which the pass continues.

@@ -1,6 +1,7 @@
 //! A directory of a store, as a source and as a target.
 
 mod content;
+mod directory_tags;
 mod file;
 mod marker;
 mod scan;

@@ -7,11 +7,11 @@ use anyhow::{Result, ensure};
 use bytes::Bytes;
 use piecelog_proto::limits::MAX_FILE_BYTES;
 use piecelog_proto::namespace::{Owner, SpecialKind};
-use piecelog_proto::path::StorePath;
+use piecelog_proto::path::{SYNC_NAME_PREFIX, StorePath};
 use piecelog_proto::publication::validate_tag_name;
 use serde::{Deserialize, Serialize};
 
-/// The directory of an archive, and the prefix of the temporary names in a store.
+/// The directory of an archive.
 pub const RESERVED_NAME: &str = ".piecelog-sync";
 
 /// Identifies an inode of a source across renames.
@@ -23,6 +23,10 @@ impl Identity {
     /// `scope` identifies the set in which `number` is unique, such as a cluster.
     pub fn new(scope: u64, number: u64) -> Self {
         Self(u128::from(scope) << 64 | u128::from(number))
+    }
+
+    pub fn get_number(self) -> u64 {
+        self.0 as u64
     }
 }
 
@@ -62,7 +66,8 @@ pub struct Node {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Kind {
-    Directory,
+    /// The version of each tag identifies its tree, and orders it among those of all directories.
+    Directory(Tags),
     File(FileState),
     SymbolicLink(String),
     Special(SpecialKind),
@@ -75,8 +80,10 @@ pub struct FileState {
     pub version: u64,
     pub size: u64,
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
-    pub tags: BTreeMap<String, Tag>,
+    pub tags: Tags,
 }
+
+pub type Tags = BTreeMap<String, Tag>;
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Tag {
@@ -111,19 +118,25 @@ impl FileState {
 
 impl Node {
     pub fn is_directory(&self) -> bool {
-        self.kind == Kind::Directory
+        matches!(self.kind, Kind::Directory(_))
     }
 
     pub fn get_file(&self) -> Option<&FileState> {
         if let Kind::File(file) = &self.kind { Some(file) } else { None }
     }
 
-    pub fn get_tags(&self) -> Option<&BTreeMap<String, Tag>> {
-        self.get_file().map(|file| &file.tags)
+    pub fn get_tags(&self) -> Option<&Tags> {
+        match &self.kind {
+            Kind::Directory(tags) | Kind::File(FileState { tags, .. }) => Some(tags),
+            _ => None,
+        }
     }
 
-    pub fn get_tags_mut(&mut self) -> Option<&mut BTreeMap<String, Tag>> {
-        if let Kind::File(file) = &mut self.kind { Some(&mut file.tags) } else { None }
+    pub fn get_tags_mut(&mut self) -> Option<&mut Tags> {
+        match &mut self.kind {
+            Kind::Directory(tags) | Kind::File(FileState { tags, .. }) => Some(tags),
+            _ => None,
+        }
     }
 
     pub fn has_tags(&self) -> bool {
@@ -152,6 +165,19 @@ impl Tree {
             paths.entry(identity).or_default().push(path.as_str());
         }
         paths
+    }
+
+    /// Returns the path, the identity and the tags of each directory that has tags.
+    pub fn list_tagged_directories(&self) -> impl Iterator<Item = (&str, Identity, &Tags)> {
+        self.entries.iter().filter_map(|(path, &identity)| match &self.nodes[&identity].kind {
+            Kind::Directory(tags) if !tags.is_empty() => Some((path.as_str(), identity, tags)),
+            _ => None,
+        })
+    }
+
+    /// Returns the latest version of each file.
+    pub fn list_file_versions(&self) -> impl Iterator<Item = (Identity, u64)> {
+        self.nodes.iter().filter_map(|(&identity, node)| Some((identity, node.get_file()?.version)))
     }
 
     pub fn remove_unnamed_nodes(&mut self) {
@@ -185,7 +211,7 @@ impl Tree {
 
 /// Returns whether `name` is one of the temporary names in a store, which no scan of a source lists.
 pub fn is_reserved_name(name: &str) -> bool {
-    name.strip_prefix(RESERVED_NAME).is_some_and(|suffix| suffix.starts_with('-'))
+    name.starts_with(SYNC_NAME_PREFIX)
 }
 
 pub fn join_path(directory: &str, name: &str) -> String {
@@ -195,6 +221,12 @@ pub fn join_path(directory: &str, name: &str) -> String {
 /// Returns the parent and the name.
 pub fn split_path(path: &str) -> (&str, &str) {
     path.rsplit_once('/').unwrap_or(("", path))
+}
+
+/// Returns whether `path` is `directory` or lies below it.
+pub fn is_within(path: &str, directory: &str) -> bool {
+    directory.is_empty()
+        || path.strip_prefix(directory).is_some_and(|rest| rest.is_empty() || rest.starts_with('/'))
 }
 
 /// Returns `path` and its ancestors, without the top.
@@ -210,7 +242,7 @@ mod tests {
     fn build_tree(path: &str) -> Tree {
         let mut tree = Tree::default();
         let link = Kind::SymbolicLink("/".into());
-        let entries = [("", Kind::Directory), ("link", link.clone()), (path, link)];
+        let entries = [("", Kind::Directory(Tags::new())), ("link", link.clone()), (path, link)];
         for (number, (path, kind)) in (0..).zip(entries) {
             let node = Node { kind, attributes: Attributes::default() };
             tree.insert_entry(path, Identity::new(0, number), &node);

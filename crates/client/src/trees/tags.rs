@@ -19,7 +19,14 @@ impl Client {
     /// Records the entries below the directory `path` and the latest version of each file, and returns
     /// the version of the tag. It reflects every write and change acknowledged before the call.
     pub async fn add_directory_tag(&self, path: &str, tag: NewTag) -> Result<Version> {
-        self.add_collective_directory_tag(path, tag, 0, 1, Some(Duration::ZERO)).await
+        self.add_directory_tag_at(self.parse_location(path)?, tag).await
+    }
+
+    /// Like [`Self::add_directory_tag`], for any location.
+    pub async fn add_directory_tag_at(&self, location: Location, tag: NewTag) -> Result<Version> {
+        validate_tag_name(&tag.name)?;
+        let change = TagChange::Add { tag, rank: 0, rank_count: 1, timeout: Duration::ZERO };
+        self.change_directory_tag(location, change, Duration::ZERO).await
     }
 
     /// Waits until all `rank_count` ranks have called, and then tags the directory for all of them.
@@ -36,21 +43,30 @@ impl Client {
     ) -> Result<Version> {
         validate_tag_name(&tag.name)?;
         let timeout = timeout.unwrap_or(self.options().timeout).min(MAX_TIMEOUT);
-        self.change_directory_tag(path, TagChange::Add { tag, rank, rank_count, timeout }, timeout)
-            .await
+        let change = TagChange::Add { tag, rank, rank_count, timeout };
+        self.change_directory_tag(self.parse_location(path)?, change, timeout).await
     }
 
     /// Removes a tag, and returns its version.
     pub async fn remove_directory_tag(&self, path: &str, name: &str) -> Result<Version> {
+        self.remove_directory_tag_at(self.parse_location(path)?, name).await
+    }
+
+    /// Like [`Self::remove_directory_tag`], for any location.
+    pub async fn remove_directory_tag_at(&self, location: Location, name: &str) -> Result<Version> {
         validate_tag_name(name)?;
-        self.change_directory_tag(path, TagChange::Remove { name: name.into() }, Duration::ZERO)
+        self.change_directory_tag(location, TagChange::Remove { name: name.into() }, Duration::ZERO)
             .await
     }
 
     /// Returns the tags of a directory, ordered by version.
     pub async fn list_directory_tags(&self, path: &str) -> Result<Vec<DirectoryTag>> {
-        let mut request =
-            ListDirectoryTags { location: self.parse_location(path)?, min_version: Version(0) };
+        self.list_directory_tags_at(self.parse_location(path)?).await
+    }
+
+    /// Like [`Self::list_directory_tags`], for any location.
+    pub async fn list_directory_tags_at(&self, location: Location) -> Result<Vec<DirectoryTag>> {
+        let mut request = ListDirectoryTags { location, min_version: Version(0) };
         let mut tags = Vec::new();
         loop {
             let page = self.session.query_group(GroupId::ROOT, &request).await?;
@@ -187,11 +203,11 @@ impl Client {
     /// The change may wait for other ranks for `wait_timeout`, in addition to the timeout of the client.
     async fn change_directory_tag(
         &self,
-        path: &str,
+        location: Location,
         change: TagChange,
         wait_timeout: Duration,
     ) -> Result<Version> {
-        let (session, location) = (&self.session, self.parse_location(path)?);
+        let session = &self.session;
         let start_deadline = session.compute_deadline();
         let request = ChangeDirectoryTag {
             request_id: self.generate_request_id(),

@@ -14,7 +14,7 @@ use piecelog_proto::directory_tags::{
     MAX_TAGGED_BYTES, MAX_TREE_ENTRY_COUNT, TaggedContent, TaggedEntry,
 };
 use piecelog_proto::namespace::{EntryKey, Inode};
-use piecelog_proto::path::is_temporary_name;
+use piecelog_proto::path::is_unpublished_name;
 use piecelog_proto::{FileKey, InodeId, Result, format_error, require};
 use serde::{Deserialize, Serialize};
 
@@ -125,7 +125,7 @@ impl TreeCapture {
         entries.any(|entry| {
             let mut ancestry =
                 std::iter::successors(Some(entry), |entry| self.tree.get_entry(entry.directory));
-            !is_temporary_name(&entry.name)
+            !is_unpublished_name(&entry.name)
                 && ancestry.any(|entry| entry.directory == self.directory)
         })
     }
@@ -134,7 +134,7 @@ impl TreeCapture {
     pub fn list_entries(&self) -> Result<Vec<(EntryKey, Inode)>> {
         let top = (get_top_key(), self.tree.get_inode(&self.directory.into())?);
         let entries = (self.tree.iter_subtree(self.directory))
-            .filter(|(key, inode, _)| inode.get_file().is_none() || !is_temporary_name(&key.name))
+            .filter(|(key, inode, _)| inode.get_file().is_none() || !is_unpublished_name(&key.name))
             .map(|(key, inode, _)| (key.clone(), inode));
         let mut entries =
             Vec::from_iter([top].into_iter().chain(entries).take(MAX_TREE_ENTRY_COUNT + 1));

@@ -5,7 +5,7 @@
 //! stored, no later one needs an object of its generation or below to which it does not refer.
 
 use std::cell::Cell;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -48,6 +48,9 @@ async fn delete_unused_objects(bucket: &Arc<dyn Bucket>, manifest: &Manifest) ->
     let names = run_blocking(move || listed_bucket.list_objects()).await?.into_iter();
     let mut unused =
         BTreeSet::from_iter(names.filter(|name| name.generation <= manifest.generation));
+    for object in manifest.tagged_trees.values().flat_map(BTreeMap::values) {
+        unused.remove(&object.name);
+    }
     let records = Vec::from_iter(manifest.contents.values().flat_map(|versions| versions.values()));
     for record in &records {
         if let IndexLocation::Object(object) = record.index {

@@ -28,6 +28,9 @@ pub struct Manifest {
     pub tree: Tree,
     /// It also has what an interrupted pass has copied.
     pub contents: BTreeMap<Identity, Versions>,
+    /// The trees of the directory tags, by directory and version.
+    #[serde(default)]
+    pub tagged_trees: BTreeMap<Identity, BTreeMap<u64, ObjectReference>>,
 }
 
 pub type Versions = Arc<BTreeMap<u64, ContentRecord>>;
@@ -39,6 +42,9 @@ pub struct ContentRecord {
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_partial: bool,
     pub index: IndexLocation,
+    /// The number of the manifest's tagged trees that have this version.
+    #[serde(default)]
+    pub tree_count: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -103,10 +109,30 @@ impl Manifest {
         !self.tree.entries.is_empty()
     }
 
+    pub fn get_tagged_tree(&self, directory: Identity, version: u64) -> Option<ObjectReference> {
+        self.tagged_trees.get(&directory)?.get(&version).copied()
+    }
+
+    /// Adds `change` to the `tree_count` of each version in `tree`.
+    pub fn count_tree(&mut self, tree: &Tree, change: i64) {
+        for (identity, version) in tree.list_file_versions() {
+            let versions = self.contents.get_mut(&identity).map(Arc::make_mut);
+            if let Some(record) = versions.and_then(|versions| versions.get_mut(&version)) {
+                record.tree_count = record.tree_count.saturating_add_signed(change);
+            }
+        }
+    }
+
     /// Returns a complete version.
     pub fn get_content(&self, identity: Identity, version: u64) -> Option<&ContentRecord> {
         self.contents.get(&identity)?.get(&version).filter(|record| !record.is_partial)
     }
+}
+
+pub async fn read_tree(bucket: &Arc<dyn Bucket>, object: ObjectReference) -> Result<Tree> {
+    let tree: Tree = object.read_json(bucket).await?;
+    tree.validate().with_context(|| format!("object {} is invalid", object.name))?;
+    Ok(tree)
 }
 
 impl ContentRecord {

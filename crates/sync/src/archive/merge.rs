@@ -2,12 +2,13 @@
 
 use anyhow::anyhow;
 use piecelog_proto::limits::MAX_NAME_BYTES;
+use twox_hash::XxHash3_64;
 
 use crate::pass::Pass;
-use crate::tree::{Tree, join_path, list_ancestors, split_path};
+use crate::tree::{Identity, Kind, Node, Tags, Tree, join_path, list_ancestors, split_path};
 
 /// Returns `new`. Unless the pass may delete, the result also has the entries and tags that only
-/// `old` has, and a replaced file with tags stays as `NAME.~N~`.
+/// `old` has, and a replaced inode with tags stays as `NAME.~N~`.
 pub fn merge_trees(pass: &Pass, old: &Tree, mut new: Tree) -> Tree {
     let may_delete = pass.may_delete();
     if !may_delete {
@@ -45,7 +46,7 @@ pub fn merge_trees(pass: &Pass, old: &Tree, mut new: Tree) -> Tree {
         }
         let mut path = path.clone();
         if new.entries.contains_key(&path) {
-            if node.is_directory() || !node.has_tags() {
+            if !node.has_tags() {
                 continue;
             }
             path = choose_backup_path(&path, old, &new);
@@ -53,10 +54,12 @@ pub fn merge_trees(pass: &Pass, old: &Tree, mut new: Tree) -> Tree {
         // The directory may have moved, without this entry.
         for ancestor in list_ancestors(&path).skip(1) {
             if !new.entries.contains_key(ancestor) {
+                let identity = Identity::new(pass.nonce, XxHash3_64::oneshot(ancestor.as_bytes()));
+                let attributes = old.nodes[&old.entries[ancestor]].attributes.clone();
                 new.insert_entry(
                     ancestor,
-                    old.entries[ancestor],
-                    &old.nodes[&old.entries[ancestor]],
+                    identity,
+                    &Node { kind: Kind::Directory(Tags::new()), attributes },
                 );
             }
         }

@@ -10,16 +10,16 @@ use async_trait::async_trait;
 use futures::{StreamExt, stream};
 use tokio::sync::Mutex;
 
-use super::bucket::{Bucket, ManifestTag, ObjectName};
+use super::bucket::{Bucket, ManifestTag, ObjectName, ObjectReference};
 use super::collection::CollectionSchedule;
 use super::content::ArchiveContent;
-use super::manifest::{ContentRecord, Manifest};
+use super::manifest::{ContentRecord, Manifest, read_tree};
 use super::merge::merge_trees;
 use super::writer::ArchiveWriter;
 use crate::content::{Content, Source, run_blocking};
 use crate::pass::{MAX_CONCURRENT_INODES, Pass};
 use crate::transfer::{Base, Plan, run_transfer};
-use crate::tree::{FileState, Identity, Kind, Tree};
+use crate::tree::{FileState, Identity, Kind, Tree, join_path};
 
 /// The manifest is saved during a pass at most this often, and for at most a tenth of the time.
 const MIN_SAVE_INTERVAL: Duration = Duration::from_secs(1);
@@ -66,14 +66,61 @@ impl<'a> ArchiveUpdate<'a> {
         })
     }
 
-    /// Adds the versions of `tree` that the archive lacks.
+    /// Adds the versions and the tagged trees of `tree` that the archive lacks.
     pub async fn copy_contents(&self, source: &dyn Source, tree: &Tree) {
+        let tags = tree.list_tagged_directories().flat_map(|(path, directory, tags)| {
+            tags.iter().map(move |(name, tag)| (tag.version, directory, path, name))
+        });
+        for (version, directory, path, name) in BTreeSet::from_iter(tags) {
+            if !self.has_tagged_tree(directory, version) {
+                let result = self.copy_tagged_tree(source, path, directory, version).await;
+                self.pass.check_result(
+                    path,
+                    result.with_context(|| format!("cannot copy tag {name:?}")),
+                );
+            }
+        }
+        self.copy_files(source, "", tree, |file| self.list_versions(file)).await;
+    }
+
+    async fn copy_tagged_tree(
+        &self,
+        source: &dyn Source,
+        path: &str,
+        directory: Identity,
+        version: u64,
+    ) -> Result<()> {
+        let tree = source.load_tagged_tree(directory, version).await?;
+        tree.validate()?;
+        self.copy_files(source, path, &tree, FileState::list_versions).await;
+        ensure!(
+            tree.list_file_versions()
+                .all(|(identity, version)| self.has_content(identity, version)),
+            "one of its entries was not copied"
+        );
+        let object =
+            ObjectReference::write_json(&self.bucket, self.allocate_object_name(), &tree).await?;
+        let mut manifest = self.manifest.borrow_mut();
+        manifest.tagged_trees.entry(directory).or_default().insert(version, object);
+        manifest.count_tree(&tree, 1);
+        self.is_changed.set(true);
+        Ok(())
+    }
+
+    /// Adds the versions that `list_versions` selects of the files in `tree`, which lies at `path`.
+    async fn copy_files(
+        &self,
+        source: &dyn Source,
+        path: &str,
+        tree: &Tree,
+        list_versions: impl Fn(&FileState) -> BTreeSet<u64>,
+    ) {
         let copy_file = async |(identity, paths): (Identity, Vec<&str>)| {
-            let versions = tree.nodes[&identity].get_file().map(|file| self.list_versions(file));
+            let versions = tree.nodes[&identity].get_file().map(&list_versions);
             for version in versions.into_iter().flatten() {
                 if !self.has_content(identity, version) {
                     let result = self.copy_content(source, identity, version).await;
-                    self.pass.check_result(paths[0], result);
+                    self.pass.check_result(&join_path(path, paths[0]), result);
                 }
             }
         };
@@ -98,6 +145,7 @@ impl<'a> ArchiveUpdate<'a> {
         let merged =
             merge_trees(self.pass, &self.manifest.borrow().tree, self.select_copied(tree, failed));
         merged.validate()?;
+        self.remove_untagged_trees(&merged).await?;
         // What a failed pass has copied is the base of the next one.
         let is_complete = !self.pass.has_failures();
         {
@@ -107,9 +155,11 @@ impl<'a> ArchiveUpdate<'a> {
                 let used = file.map(|file| self.list_versions(file)).unwrap_or_default();
                 let is_pending = !is_complete && tree.nodes.contains_key(identity);
                 let newest = versions.keys().next_back().copied().filter(|_| is_pending);
-                let is_kept = |version: &u64| used.contains(version) || Some(*version) == newest;
-                if !versions.keys().all(is_kept) {
-                    Arc::make_mut(versions).retain(|version, _| is_kept(version));
+                let is_kept = |version: &u64, record: &ContentRecord| {
+                    used.contains(version) || record.tree_count > 0 || Some(*version) == newest
+                };
+                if !versions.iter().all(|(version, record)| is_kept(version, record)) {
+                    Arc::make_mut(versions).retain(|version, record| is_kept(version, record));
                     self.is_changed.set(true);
                 }
             }
@@ -157,6 +207,28 @@ impl<'a> ArchiveUpdate<'a> {
         self.manifest.borrow().get_content(identity, version).is_some()
     }
 
+    fn has_tagged_tree(&self, directory: Identity, version: u64) -> bool {
+        self.manifest.borrow().get_tagged_tree(directory, version).is_some()
+    }
+
+    /// Removes the tagged trees that no tag in `tree` names.
+    async fn remove_untagged_trees(&self, tree: &Tree) -> Result<()> {
+        let mut untagged = Vec::new();
+        self.manifest.borrow_mut().tagged_trees.retain(|directory, objects| {
+            let tags = tree.nodes.get(directory).and_then(|node| node.get_tags());
+            let tagged =
+                BTreeSet::from_iter(tags.into_iter().flatten().map(|(_, tag)| tag.version));
+            untagged.extend(objects.extract_if(.., |version, _| !tagged.contains(version)));
+            !objects.is_empty()
+        });
+        for (_, object) in untagged {
+            let tree = read_tree(&self.bucket, object).await?;
+            self.manifest.borrow_mut().count_tree(&tree, -1);
+            self.is_changed.set(true);
+        }
+        Ok(())
+    }
+
     async fn copy_content(
         &self,
         source: &dyn Source,
@@ -185,7 +257,14 @@ impl<'a> ArchiveUpdate<'a> {
     fn select_copied(&self, tree: &Tree, failed: &BTreeSet<Identity>) -> Tree {
         let (mut tree, manifest) = (tree.clone(), self.manifest.borrow());
         tree.nodes.retain(|&identity, node| {
-            let Kind::File(file) = &mut node.kind else { return !failed.contains(&identity) };
+            let file = match &mut node.kind {
+                Kind::File(file) => file,
+                Kind::Directory(tags) => {
+                    tags.retain(|_, tag| self.has_tagged_tree(identity, tag.version));
+                    return true;
+                }
+                _ => return !failed.contains(&identity),
+            };
             file.tags.retain(|_, tag| self.has_content(identity, tag.version));
             if failed.contains(&identity)
                 || self.stores_latest_versions && !self.has_content(identity, file.version)
@@ -230,6 +309,10 @@ struct CachedSource<'a, 'b> {
 impl Source for CachedSource<'_, '_> {
     async fn scan_tree(&self, pass: &Pass) -> Result<Tree> {
         self.source.scan_tree(pass).await
+    }
+
+    async fn load_tagged_tree(&self, directory: Identity, version: u64) -> Result<Tree> {
+        self.source.load_tagged_tree(directory, version).await
     }
 
     async fn open_content(&self, identity: Identity, version: u64) -> Result<Arc<dyn Content>> {

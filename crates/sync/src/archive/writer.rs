@@ -51,7 +51,11 @@ impl<'a> ArchiveWriter<'a> {
             )
         };
         self.update
-            .add_content(self.identity, self.version, ContentRecord { size, is_partial, index })
+            .add_content(
+                self.identity,
+                self.version,
+                ContentRecord { size, is_partial, index, tree_count: 0 },
+            )
             .await
     }
 }

@@ -19,7 +19,7 @@ use super::target::is_local_kind;
 use crate::archive::{Archive, DirectoryBucket};
 use crate::content::{Content, Source, SourceChanged, run_blocking};
 use crate::pass::Pass;
-use crate::tree::{Attributes, FileState, Identity, Kind, Node, Tree, is_reserved_name};
+use crate::tree::{Attributes, FileState, Identity, Kind, Node, Tags, Tree, is_reserved_name};
 
 /// The change time of a file advances in steps of up to this length.
 const CHANGE_TIME_RESOLUTION: Duration = Duration::from_millis(20);
@@ -71,6 +71,11 @@ impl Source for LocalSource {
         tree.get_node("").with_context(SourceChanged::default)?;
         self.scan.replace(Some(Arc::new(scan)));
         Ok(tree)
+    }
+
+    async fn load_tagged_tree(&self, directory: Identity, version: u64) -> Result<Tree> {
+        let archive = self.scan.borrow().as_ref().and_then(|scan| scan.archive.clone());
+        archive.context("the source has no archive")?.load_tagged_tree(directory, version).await
     }
 
     async fn open_content(&self, identity: Identity, version: u64) -> Result<Arc<dyn Content>> {
@@ -160,7 +165,7 @@ fn restore_missing_node(node: &Node) -> Option<Node> {
     let mut node = node.clone();
     match &mut node.kind {
         Kind::File(file) => file.version = file.list_tagged_versions().pop_last()?,
-        Kind::Directory => {}
+        Kind::Directory(_) => {}
         kind if is_local_kind(kind) => return None,
         _ => {}
     }
@@ -184,11 +189,11 @@ fn read_node(scanner: &Scanner, path: &str, status: &Status) -> Result<Option<No
         return Ok(None);
     };
     let kind = match status.file_type {
-        FileType::Directory => Kind::Directory,
+        FileType::Directory => Kind::Directory(Tags::new()),
         FileType::RegularFile => Kind::File(FileState {
             version: status.changed_unix_ns,
             size: status.size,
-            tags: BTreeMap::new(),
+            tags: Tags::new(),
         }),
         FileType::Symlink => {
             let target = skip_missing(readlinkat(&*parent.0, name, []).map_err(Into::into))?;

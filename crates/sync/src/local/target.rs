@@ -22,7 +22,7 @@ use super::scan::{Scanner, Status};
 use super::writer::stage_file;
 use crate::archive::{ArchiveUpdate, CollectionSchedule, DirectoryBucket};
 use crate::content::{Source, Target, run_blocking};
-use crate::mirror::{Entry, Mirror, Staging, update_mirror};
+use crate::mirror::{Entry, Mirror, Removals, Staging, update_mirror};
 use crate::pass::Pass;
 use crate::tree::{Attributes, Identity, Kind, Node, RESERVED_NAME, Tree};
 
@@ -55,9 +55,15 @@ impl Target for LocalTarget {
         let entries =
             mirror.statuses.iter().map(|(path, status)| (path.clone(), mirror.build_entry(status)));
         let source = update.cache_source(source);
-        let failed =
-            update_mirror(pass, &source, &select_local_entries(tree), &mirror, entries.collect())
-                .await;
+        let failed = update_mirror(
+            pass,
+            &source,
+            &select_local_entries(tree),
+            &mirror,
+            entries.collect(),
+            Removals::default(),
+        )
+        .await;
         update.publish_tree(tree, &failed, &self.collection).await
     }
 }
@@ -291,7 +297,7 @@ impl Mirror for LocalMirror<'_> {
                 };
                 self.run_in_parent(staging.path, create_fifo).await?;
             }
-            Kind::Directory => bail!("a directory cannot be staged"),
+            Kind::Directory(_) => bail!("a directory cannot be staged"),
         }
         self.complete_inode(staging.path, identity, node).await.map(|()| true)
     }

@@ -69,7 +69,6 @@ impl FileUpdate<'_> {
         if latest_copy != copy.get_head_version() {
             self.append_version(self.expected.version, Some(latest_copy)).await?;
         }
-        self.remove_obsolete_tags().await?;
         copy.save_marker().await
     }
 
@@ -178,7 +177,7 @@ impl FileUpdate<'_> {
         Ok(())
     }
 
-    async fn remove_obsolete_tags(&self) -> Result<()> {
+    pub async fn remove_obsolete_tags(&self) -> Result<()> {
         for &name in self.tags.keys().filter(|&&name| !self.expected.tags.contains_key(name)) {
             let hash = hash_tag_name(name);
             if self.pass.may_delete() && self.copy.marker.borrow().tags.contains(&hash) {
@@ -190,11 +189,11 @@ impl FileUpdate<'_> {
                 self.pass.progress.update_counts(|counts| counts.removed_count += 1);
             }
         }
-        Ok(())
+        self.copy.save_marker().await
     }
 }
 
-pub fn is_similar_ttl(first: Option<Duration>, second: Option<Duration>) -> bool {
+fn is_similar_ttl(first: Option<Duration>, second: Option<Duration>) -> bool {
     match (first, second) {
         (Some(first), Some(second)) => first.abs_diff(second) <= TTL_TOLERANCE,
         _ => first == second,

@@ -23,7 +23,7 @@ pub struct Marker {
     pub origin: Identity,
     /// The inode that has this marker. A copy of the attribute on another inode means nothing.
     pub inode: InodeId,
-    /// The verified version at the target of each version at the source.
+    /// The verified version at the target of each version of the file, or of a tag of the directory.
     #[serde(with = "codec::compact")]
     pub versions: BTreeMap<u64, u64>,
     /// The highest version at the target that a pass has committed, or is about to commit.
@@ -51,7 +51,10 @@ impl Marker {
     pub async fn save(&self, client: &Client) -> Result<Inode> {
         let value = Some(codec::encode(self).into());
         let result = set_extended_attribute(client, self.inode, MARKER_NAME, value).await;
-        result.with_context(|| format!("cannot record {} tags in {MARKER_NAME}", self.tags.len()))
+        result.with_context(|| {
+            let tag_count = self.tags.len();
+            format!("cannot set {MARKER_NAME}, which needs a token without a user ID and room for {tag_count} tags")
+        })
     }
 }
 

@@ -20,31 +20,34 @@ pub struct InodeState {
     pub tags: Vec<Tag>,
 }
 
-/// Returns the inode of each relative path, without the subtrees of the names that `is_listed` rejects.
+/// Returns the inode of each relative path. It calls `enter_directory` before each listing, and
+/// lists the directory only if that returns true.
 pub async fn list_entries(
     pass: &Pass,
     client: &Client,
     top: InodeId,
-    is_listed: fn(&str) -> bool,
+    enter_directory: impl AsyncFn(&str, InodeId) -> piecelog_client::Result<bool>,
 ) -> Result<BTreeMap<String, Inode>> {
     let top_inode = client.resolve_location(&top.into(), false).await?.inode;
     let mut entries = BTreeMap::from([(String::new(), top_inode)]);
     let mut directories = vec![(String::new(), top)];
     while !directories.is_empty() {
         let list_directory = async |(path, id): (String, InodeId)| {
-            let page = client.list_inodes(&id.into()).await;
-            let page = if id == top { Some(page?) } else { skip_unreadable(pass, &path, page)? };
-            anyhow::Ok((path, page))
+            let children = match enter_directory(&path, id).await {
+                Ok(true) => client.list_inodes(&id.into()).await.map(|page| page.entries),
+                result => result.map(|_| Vec::new()),
+            };
+            let children =
+                if id == top { Some(children?) } else { skip_unreadable(pass, &path, children)? };
+            anyhow::Ok((path, children.unwrap_or_default()))
         };
         let listings = stream::iter(std::mem::take(&mut directories)).map(list_directory);
         let mut listings = listings.buffer_unordered(MAX_CONCURRENT_INODES);
-        while let Some((directory, page)) = listings.try_next().await? {
-            for (name, inode) in page.into_iter().flat_map(|page| page.entries) {
-                if is_listed(&name) {
-                    let path = join_path(&directory, &name);
-                    directories.extend(inode.is_directory().then(|| (path.clone(), inode.id)));
-                    entries.insert(path, inode);
-                }
+        while let Some((directory, children)) = listings.try_next().await? {
+            for (name, inode) in children {
+                let path = join_path(&directory, &name);
+                directories.extend(inode.is_directory().then(|| (path.clone(), inode.id)));
+                entries.insert(path, inode);
             }
         }
     }
@@ -100,7 +103,7 @@ impl InodeState {
     /// Returns whether the inode can be updated to `kind`.
     pub fn has_kind(&self, kind: &Kind) -> bool {
         match kind {
-            Kind::Directory => self.inode.is_directory(),
+            Kind::Directory(_) => self.inode.is_directory(),
             Kind::File(_) => self.status.is_some(),
             Kind::SymbolicLink(target) => self.details.link_target.as_ref() == Some(target),
             &Kind::Special(kind) => self.inode.kind == EntryKind::Special(kind),

@@ -8,16 +8,22 @@ use std::time::{Duration, SystemTime};
 use anyhow::{Context, Result};
 use async_trait::async_trait;
 use futures::{StreamExt, TryStreamExt, stream};
-use piecelog_client::{Client, EntryKind, ErrorKind, FileKey, InodeId, Snapshot, VersionSelector};
+use piecelog_client::{
+    Client, EntryKind, ErrorKind, FileKey, Inode, InodeId, Snapshot, Version, VersionSelector,
+};
+use piecelog_proto::directory_tags::{TaggedEntry, TreeKey};
 use piecelog_proto::path::is_temporary_name;
 
 use super::content::select_version;
+use super::directory_tags::{list_directory_tags, list_tagged_entries};
 use super::marker::MARKER_NAME;
 use super::scan::{InodeState, fetch_states, list_entries};
 use super::{get_cluster_id, look_up_directory};
 use crate::content::{Content, Source, SourceChanged};
 use crate::pass::{MAX_CONCURRENT_INODES, Pass};
-use crate::tree::{Attributes, FileState, Identity, Kind, Node, Tag, Tree, is_reserved_name};
+use crate::tree::{
+    Attributes, FileState, Identity, Kind, Node, Tag, Tags, Tree, is_reserved_name, split_path,
+};
 
 /// A scan pins each file that was written within this time, because its version may expire before the copy.
 const ACTIVE_FILE_AGE: Duration = Duration::from_secs(60);
@@ -65,8 +71,16 @@ impl StoreSource {
 impl Source for StoreSource {
     async fn scan_tree(&self, pass: &Pass) -> Result<Tree> {
         let top = look_up_directory(&self.client, &self.path).await?;
-        let is_listed = |name: &str| !is_reserved_name(name) && !is_temporary_name(name);
-        let entries = list_entries(pass, &self.client, top, is_listed).await?;
+        // The tags come before the entries, so that no tag is newer than the tree.
+        let directory_tags = RefCell::new(BTreeMap::new());
+        let enter_directory = async |_: &str, directory: InodeId| {
+            let tags = list_directory_tags(&self.client, directory).await?.into_iter();
+            let tags = tags.map(|tag| (tag.name, build_tag(tag.key.version, tag.ttl)));
+            directory_tags.borrow_mut().insert(directory, Tags::from_iter(tags));
+            Ok(true)
+        };
+        let mut entries = list_entries(pass, &self.client, top, enter_directory).await?;
+        entries.retain(|path, inode| is_copied_entry(path, inode));
         let mut states = fetch_states(pass, &self.client, entries.iter()).await?;
         let pins = stream::iter(states.values_mut()).map(|state| self.pin_active_file(state));
         let pins = pins.buffer_unordered(MAX_CONCURRENT_INODES).try_filter_map(futures::future::ok);
@@ -76,12 +90,33 @@ impl Source for StoreSource {
         for (path, inode) in &entries {
             if let Some(state) = states.get(&inode.id).filter(|_| tree.has_parent_directory(path)) {
                 let identity = self.get_identity(inode.id);
-                tree.insert_entry(path, identity, &build_node(state)?);
+                let tags = directory_tags.borrow_mut().remove(&inode.id).unwrap_or_default();
+                tree.insert_entry(path, identity, &build_node(state, tags)?);
                 keys.extend(inode.get_file().map(|key| (identity, key)));
             }
         }
         tree.get_node("").with_context(SourceChanged::default)?;
         self.keys.replace(keys);
+        Ok(tree)
+    }
+
+    async fn load_tagged_tree(&self, directory: Identity, version: u64) -> Result<Tree> {
+        let key = TreeKey { directory: InodeId(directory.get_number()), version: Version(version) };
+        let entries = report_source_change(list_tagged_entries(&self.client, key).await)?;
+        let mut tree = Tree::default();
+        for (path, TaggedEntry { inode, details, content }) in entries {
+            if is_copied_entry(&path, &inode) && tree.has_parent_directory(&path) {
+                let state = InodeState {
+                    inode,
+                    details,
+                    status: content.map(Into::into),
+                    tags: Vec::new(),
+                };
+                let identity = self.get_identity(inode.id);
+                tree.insert_entry(&path, identity, &build_node(&state, Tags::new())?);
+                self.keys.borrow_mut().extend(inode.get_file().map(|key| (identity, key)));
+            }
+        }
         Ok(tree)
     }
 
@@ -91,24 +126,36 @@ impl Source for StoreSource {
         if let Some(snapshot) = pin.filter(|snapshot| snapshot.version().0 == version) {
             return Ok(Arc::new(snapshot));
         }
-        match self.client.attach_file(key, 0).pin(select_version(version)).await {
-            Err(error) if matches!(error.kind, ErrorKind::NotFound | ErrorKind::VersionExpired) => {
-                Err(error).with_context(SourceChanged::default)
-            }
-            snapshot => Ok(Arc::new(snapshot?)),
-        }
+        let file = self.client.attach_file(key, 0);
+        Ok(Arc::new(report_source_change(file.pin(select_version(version)).await)?))
     }
 }
 
-fn build_node(state: &InodeState) -> Result<Node> {
+fn report_source_change<T>(result: piecelog_client::Result<T>) -> Result<T> {
+    match result {
+        Err(error) if matches!(error.kind, ErrorKind::NotFound | ErrorKind::VersionExpired) => {
+            Err(error).with_context(SourceChanged::default)
+        }
+        result => Ok(result?),
+    }
+}
+
+fn is_copied_entry(path: &str, inode: &Inode) -> bool {
+    let (_, name) = split_path(path);
+    !(is_reserved_name(name) || is_temporary_name(name) && inode.get_file().is_some())
+}
+
+fn build_tag(version: Version, ttl: Option<Duration>) -> Tag {
+    Tag { version: version.0, ttl_seconds: ttl.map(|ttl| ttl.as_secs_f64().ceil().max(1.0) as u64) }
+}
+
+fn build_node(state: &InodeState, directory_tags: Tags) -> Result<Node> {
     let kind = match state.inode.kind {
-        EntryKind::Directory => Kind::Directory,
+        EntryKind::Directory => Kind::Directory(directory_tags),
         EntryKind::File(_) => {
             let status = state.status.context("the file has no status")?;
-            let tags = state.tags.iter().map(|tag| {
-                let ttl_seconds = tag.ttl.map(|ttl| ttl.as_secs_f64().ceil().max(1.0) as u64);
-                (tag.name.clone(), Tag { version: tag.version.0, ttl_seconds })
-            });
+            let tags =
+                state.tags.iter().map(|tag| (tag.name.clone(), build_tag(tag.version, tag.ttl)));
             Kind::File(FileState {
                 version: status.version.0,
                 size: status.size,

@@ -9,17 +9,20 @@ use piecelog_proto::namespace::{
     AttributeChanges, ChangeOptions, ExpectedEntry, ModificationTime, NamespaceChange, Precondition,
 };
 
+use piecelog_proto::path::SYNC_NAME_PREFIX;
+
+use super::directory_tags::{Replay, list_directory_tags, remove_obsolete_tags};
 use super::file::FileUpdate;
 use super::marker::{MARKER_NAME, Marker, set_extended_attribute};
 use super::scan::{InodeState, fetch_state, fetch_states, list_entries};
 use super::writer::FileCopy;
 use super::{locate_entry, look_up_directory};
 use crate::content::{Source, Target};
-use crate::mirror::{Entry, Mirror, Staging, update_mirror};
+use crate::mirror::{Entry, Mirror, Removals, Staging, update_mirror};
 use crate::pass::Pass;
-use crate::tree::{Attributes, FileState, Identity, Kind, Node, RESERVED_NAME, Tree};
-
-const SET_ID_BITS: u16 = 0o6000;
+use crate::tree::{
+    Attributes, FileState, Identity, Kind, Node, Tags, Tree, is_reserved_name, is_within,
+};
 
 pub struct StoreTarget {
     pub client: Client,
@@ -35,24 +38,27 @@ impl Target for StoreTarget {
             result.with_context(|| format!("cannot create directory {:?}", self.path))?;
         }
         let top = look_up_directory(client, &self.path).await?;
-        let inodes = list_entries(pass, client, top, |_| true).await?;
-        let marked = inodes.iter().filter(|(_, inode)| inode.has_extended_attributes);
-        let states = fetch_states(pass, client, marked).await?;
-        let states = states.into_iter().map(|(id, state)| (get_identity(id), state)).collect();
-        let mirror = StoreMirror { pass, client, top, states, inodes };
-        let entries =
-            mirror.inodes.iter().map(|(path, inode)| (path.clone(), mirror.build_entry(inode)));
-        update_mirror(pass, source, tree, &mirror, entries.collect()).await;
+        let replay = Replay { pass, source, tree, client, top };
+        replay.copy_directory_tags().await?;
+        // The replay has left the entries of the last tag in each of these directories.
+        let tagged = tree.list_tagged_directories().filter(|_| !pass.has_failures());
+        let exact_directories = &Vec::from_iter(tagged.map(|(path, ..)| path));
+        let mirror =
+            StoreMirror { removes_tags: true, ..StoreMirror::scan(pass, client, top, "").await? };
+        let removals = Removals { exact_directories, final_tree: None };
+        update_mirror(pass, source, tree, &mirror, mirror.list_entries(), removals).await;
         Ok(())
     }
 }
 
-struct StoreMirror<'a> {
+pub struct StoreMirror<'a> {
     pass: &'a Pass,
     client: &'a Client,
     top: InodeId,
-    /// The entries at the start of the pass, and the states of those that may have a marker.
-    inodes: BTreeMap<String, Inode>,
+    /// Whether the nodes of the update have all their tags, which those of a replay do not.
+    removes_tags: bool,
+    /// The entries at the time of the scan, and the states of those that may have a marker.
+    pub inodes: BTreeMap<String, Inode>,
     states: BTreeMap<Identity, InodeState>,
 }
 
@@ -60,7 +66,28 @@ fn get_identity(inode: InodeId) -> Identity {
     Identity::new(0, inode.0)
 }
 
-impl StoreMirror<'_> {
+impl<'a> StoreMirror<'a> {
+    /// Lists `directory` and its ancestors. Their other entries count as not owned, unless temporary.
+    pub async fn scan(
+        pass: &'a Pass,
+        client: &'a Client,
+        top: InodeId,
+        directory: &str,
+    ) -> Result<Self> {
+        let is_related = |path: &str| is_within(path, directory) || is_within(directory, path);
+        let inodes = list_entries(pass, client, top, async |path, _| Ok(is_related(path))).await?;
+        let marked = inodes.iter().filter(|(path, inode)| {
+            inode.has_extended_attributes && (is_related(path) || is_reserved_name(path))
+        });
+        let states = fetch_states(pass, client, marked).await?;
+        let states = states.into_iter().map(|(id, state)| (get_identity(id), state)).collect();
+        Ok(Self { pass, client, top, removes_tags: false, states, inodes })
+    }
+
+    pub fn list_entries(&self) -> BTreeMap<String, Entry> {
+        self.inodes.iter().map(|(path, inode)| (path.clone(), self.build_entry(inode))).collect()
+    }
+
     fn decode_marker(&self, state: &InodeState) -> Option<Marker> {
         Marker::decode(state, self.pass.hash_source_name())
     }
@@ -116,7 +143,7 @@ impl StoreMirror<'_> {
                 NamespaceChange::CreateSymbolicLink { location, target: target.clone() }
             }
             &Kind::Special(kind) => NamespaceChange::CreateSpecial { location, kind },
-            Kind::Directory => bail!("a directory cannot be staged"),
+            Kind::Directory(_) => bail!("a directory cannot be staged"),
         };
         let creation_mode = (!matches!(kind, Kind::SymbolicLink(_))).then_some(0o600);
         let options = ChangeOptions { creation_mode, ..Default::default() };
@@ -147,15 +174,19 @@ impl StoreMirror<'_> {
         let tags = state.tags.iter().map(|tag| (tag.name.as_str(), tag)).collect();
         let update = FileUpdate { pass: self.pass, source, copy, expected, tags };
         update.run().await?;
+        if self.removes_tags {
+            update.remove_obsolete_tags().await?;
+        }
         Ok(Version(update.copy.get_head_version()))
     }
 
     async fn mark_inode(&self, state: &InodeState, identity: Identity) -> Result<()> {
         let marker = self.decode_marker(state);
         if marker.as_ref().is_none_or(|marker| marker.origin != identity) {
-            Marker::new(self.pass.hash_source_name(), identity, state.inode.id)
-                .save(self.client)
-                .await?;
+            // The tags of a directory stay when another directory of the source takes its path.
+            let tags = marker.map(|marker| marker.tags).unwrap_or_default();
+            let marker = Marker::new(self.pass.hash_source_name(), identity, state.inode.id);
+            Marker { tags, ..marker }.save(self.client).await?;
         }
         Ok(())
     }
@@ -185,21 +216,9 @@ impl StoreMirror<'_> {
             modified: Some(modified).filter(|&modified| modified != inode.modified),
             ..Default::default()
         };
-        let send_changes = async |changes| {
-            let change = NamespaceChange::SetAttributes { location: inode.id.into(), changes };
-            self.client.change_namespace(change).await
-        };
         if changes != AttributeChanges::default() {
-            match send_changes(changes).await {
-                // A token with a user ID owns what it creates, and must not lend that ID to a program.
-                Err(error)
-                    if error.kind == ErrorKind::PermissionDenied && changes.owner.is_some() =>
-                {
-                    let mode = changes.mode.map(|mode| mode & !SET_ID_BITS);
-                    send_changes(AttributeChanges { owner: None, mode, ..changes }).await?
-                }
-                result => result?,
-            };
+            let change = NamespaceChange::SetAttributes { location: inode.id.into(), changes };
+            self.client.change_namespace(change).await?;
         }
         Ok(())
     }
@@ -208,7 +227,7 @@ impl StoreMirror<'_> {
 #[async_trait(?Send)]
 impl Mirror for StoreMirror<'_> {
     fn get_temporary_prefix(&self) -> String {
-        format!("{RESERVED_NAME}-")
+        SYNC_NAME_PREFIX.to_owned()
     }
 
     async fn create_directory(&self, path: &str) -> Result<()> {
@@ -224,6 +243,11 @@ impl Mirror for StoreMirror<'_> {
         ensure!(inode.is_directory(), "the directory at the target was replaced during the copy");
         let state = InodeState { inode, details, status: None, tags: Vec::new() };
         self.mark_inode(&state, identity).await?;
+        if let Some((marker, tags)) = self.decode_marker(&state).zip(node.get_tags())
+            && self.removes_tags
+        {
+            remove_obsolete_tags(self.pass, self.client, &marker, tags).await?;
+        }
         self.set_attributes(&state, Version(0), &node.attributes).await
     }
 
@@ -275,6 +299,13 @@ impl Mirror for StoreMirror<'_> {
     }
 
     async fn remove_entry(&self, path: &str, entry: &Entry) -> Result<bool> {
+        let marker = self.states.get(&entry.inode).and_then(|state| self.decode_marker(state));
+        if let Some(marker) = marker.filter(|_| entry.is_directory) {
+            remove_obsolete_tags(self.pass, self.client, &marker, &Tags::new()).await?;
+            if !list_directory_tags(self.client, marker.inode).await?.is_empty() {
+                return Ok(false);
+            }
+        }
         let change = NamespaceChange::Remove { location: locate_entry(self.top, path)? };
         match self.client.change_namespace_if(change, self.require_entry(path, entry).await?).await
         {
