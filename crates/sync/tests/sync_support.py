@@ -140,3 +140,33 @@ def describe_local_tree(directory):
                 "data": stat.S_ISREG(status.st_mode) and hash_data(path.read_bytes()),
             }
     return description
+
+
+def change_randomly(generator, client, directory):
+    def choose_path():
+        return "/".join([directory, *generator.choices("abc", k=generator.randint(1, 2))])
+
+    def choose_size():
+        return generator.randint(0, generator.choice([100, 100_000, 9 * MIB]))
+
+    kinds = list_paths(client, directory)
+    paths = [f"{directory}/{path}" for path, kind in kinds.items() if kind == "file"]
+    if not paths:
+        return client.create(choose_path())
+    file, name = client.open(generator.choice(paths)), f"tag-{generator.randrange(4)}"
+    operations = [
+        lambda: client.create(choose_path()),
+        lambda: client.rename(choose_path(), choose_path(), replace=True),
+        lambda: client.remove(choose_path()),
+        lambda: client.create_hard_link(file.path, choose_path()),
+        lambda: client.create_symbolic_link(f"/{name}", choose_path()),
+        lambda: file.truncate(choose_size()),
+        lambda: file.write(choose_size(), bytes(choose_size())),
+        lambda: file.write(choose_size(), generator.randbytes(choose_size())),
+        lambda: file.write(choose_size(), generator.randbytes(5000)),
+        lambda: file.restore(generator.randint(0, file.stat().version)),
+        lambda: file.add_tag(name, replace=True),
+        lambda: file.add_tag(name, generator.randint(0, file.stat().version), replace=True),
+        lambda: file.remove_tag(name),
+    ]
+    return generator.choice(operations)()

@@ -8,10 +8,10 @@ import pytest
 from cluster_fixtures import Cluster, is_expired, wait_until
 from sync_support import (
     MIB,
+    change_randomly,
     describe_local_tree,
     describe_store_tree,
     generate_data,
-    list_paths,
 )
 
 import piecelog
@@ -145,36 +145,6 @@ def test_attributes_survive_a_round_trip(route, sync, cluster, second_cluster, d
         route.run()
         sync.run(directory, f"file://{restored}", "--source-config", second_cluster.config)
         assert describe_local_tree(restored) == describe_local_tree(original)
-
-
-def change_randomly(generator, client, directory):
-    def choose_path():
-        return "/".join([directory, *generator.choices("abc", k=generator.randint(1, 2))])
-
-    def choose_size():
-        return generator.randint(0, generator.choice([100, 100_000, 9 * MIB]))
-
-    kinds = list_paths(client, directory)
-    paths = [f"{directory}/{path}" for path, kind in kinds.items() if kind == "file"]
-    if not paths:
-        return client.create(choose_path())
-    file, name = client.open(generator.choice(paths)), f"tag-{generator.randrange(4)}"
-    operations = [
-        lambda: client.create(choose_path()),
-        lambda: client.rename(choose_path(), choose_path(), replace=True),
-        lambda: client.remove(choose_path()),
-        lambda: client.create_hard_link(file.path, choose_path()),
-        lambda: client.create_symbolic_link(f"/{name}", choose_path()),
-        lambda: file.truncate(choose_size()),
-        lambda: file.write(choose_size(), bytes(choose_size())),
-        lambda: file.write(choose_size(), generator.randbytes(choose_size())),
-        lambda: file.write(choose_size(), generator.randbytes(5000)),
-        lambda: file.restore(generator.randint(0, file.stat().version)),
-        lambda: file.add_tag(name, replace=True),
-        lambda: file.add_tag(name, generator.randint(0, file.stat().version), replace=True),
-        lambda: file.remove_tag(name),
-    ]
-    return generator.choice(operations)()
 
 
 @pytest.mark.parametrize("seed", range(int(os.environ.get("PIECELOG_SYNC_SEED_COUNT", "1"))))

@@ -40,16 +40,15 @@ struct MissingTag<'a> {
 
 impl<'a> Replay<'a> {
     pub async fn copy_directory_tags(&self) -> Result<()> {
+        self.move_tagged_directories(self.tree).await?;
         let (mut missing, mut failed_paths) = (self.list_missing_tags().await?, BTreeSet::new());
-        if !missing.is_empty() && self.move_tagged_directories().await? {
-            missing = self.list_missing_tags().await?;
-        }
         if missing.is_empty() {
             return Ok(());
         }
         missing.sort_by_key(|missing| missing.tag.version);
         self.replay_tags(missing, &mut failed_paths).await;
-        // The tag of a parent removes a directory that had another path then. Now parents come first.
+        self.move_tagged_directories(self.tree).await?;
+        // The tag of a parent may have removed a directory with its tags. Now parents come first.
         self.replay_tags(self.list_missing_tags().await?, &mut failed_paths).await;
         Ok(())
     }
@@ -108,10 +107,15 @@ impl<'a> Replay<'a> {
         Ok(Some((marker, tags.map(|tag| (tag.name.clone(), tag)).collect())))
     }
 
-    /// Renames the copies of tagged directories, with their tags, to unused paths. Returns whether it did.
-    async fn move_tagged_directories(&self) -> Result<bool> {
-        let (mut scan, mut is_moved) = (None, false);
-        for (path, directory, _) in self.tree.list_tagged_directories() {
+    /// Renames the copy of each tagged directory to its path in `tree`, if that path is unused.
+    async fn move_tagged_directories(&self, tree: &Tree) -> Result<()> {
+        let tagged = BTreeSet::from_iter(
+            self.tree.list_tagged_directories().map(|(_, directory, _)| directory),
+        );
+        let mut scan = None;
+        for (path, &directory) in
+            tree.entries.iter().filter(|(_, identity)| tagged.contains(identity))
+        {
             let location = locate_entry(self.top, path)?;
             let lookup = self.client.resolve_location(&location, false).await;
             if !lookup.is_err_and(|error| error.kind == ErrorKind::NotFound) {
@@ -132,9 +136,9 @@ impl<'a> Replay<'a> {
             let ancestors = Vec::from_iter(list_ancestors(path).skip(1));
             for ancestor in ancestors.into_iter().rev().filter(|path| !entries.contains_key(*path))
             {
-                let identity = self.tree.entries[ancestor];
+                let identity = tree.entries[ancestor];
                 mirror.create_directory(ancestor).await?;
-                mirror.update_directory(ancestor, identity, &self.tree.nodes[&identity]).await?;
+                mirror.update_directory(ancestor, identity, &tree.nodes[&identity]).await?;
             }
             let source = locate_entry(self.top, old_path)?;
             self.client
@@ -144,15 +148,16 @@ impl<'a> Replay<'a> {
                     replace: false,
                 })
                 .await?;
-            (scan, is_moved) = (None, true);
+            scan = None;
         }
-        Ok(is_moved)
+        Ok(())
     }
 
     async fn replay_tag(&self, missing: &MissingTag<'_>) -> Result<()> {
         let (pass, MissingTag { path, directory, name, tag }) = (self.pass, missing);
         let tagged = self.source.load_tagged_tree(*directory, tag.version).await?;
         let tree = self.embed_tree(path, &tagged);
+        self.move_tagged_directories(&tree).await?;
         let mirror = StoreMirror::scan(pass, self.client, self.top, path).await?;
         let entries = mirror.list_entries();
         let foreign = entries.iter().find(|(entry_path, entry)| {

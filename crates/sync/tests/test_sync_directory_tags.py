@@ -1,0 +1,152 @@
+"""Directory tags arrive in their order, each with exactly its tree."""
+
+import contextlib
+import json
+import os
+import random
+import subprocess
+
+import pytest
+from sync_support import MIB, change_randomly, describe_store_tree, generate_data, hash_data
+
+import piecelog
+
+pytestmark = pytest.mark.xdist_group("sync-directory-tags")
+
+
+def list_tag_names(cluster, directory):
+    return [
+        tag["name"] for tag in json.loads(cluster.run_command("tag", "ls", directory, "--json"))
+    ]
+
+
+def describe_tagged_tree(cluster, client, path):
+    description = {}
+    for entry in json.loads(cluster.run_command("ls", path, "--json")):
+        name, entry_path = entry["name"], f"{path}/{entry['name']}"
+        if entry["kind"] == "directory":
+            description[name] = describe_tagged_tree(cluster, client, entry_path)
+        else:
+            description[name] = entry.get("link_target") or hash_data(client.pin(entry_path).read())
+    return description
+
+
+@pytest.fixture
+def assert_equal_trees(cluster, client, second_cluster, second_client, directory):
+    """Compares the live trees, and the tags of the directories at some relative paths."""
+
+    def describe(cluster, client, paths):
+        tags = [f"{path}@{name}" for path in paths for name in list_tag_names(cluster, path)]
+        trees = [(tag, describe_tagged_tree(cluster, client, tag)) for tag in tags]
+        return trees, describe_store_tree(client, directory)
+
+    def compare(*relative_paths):
+        paths = [directory + path for path in relative_paths]
+        assert describe(second_cluster, second_client, paths) == describe(cluster, client, paths)
+
+    return compare
+
+
+def test_tags_keep_removed_and_renamed_files(route, cluster, client, directory, assert_equal_trees):
+    grid = client.create(f"{directory}/output/grid")
+    grid.write(0, generate_data(6 * MIB))
+    for step in range(4):
+        grid.add_tag(f"file-{step}", grid.write(step * MIB, b"step"))
+        client.create(f"{directory}/restart-{step}").write(0, generate_data(1000))
+        cluster.run_command("tag", "add", directory, f"step-{step}", "--ttl", "1h")
+        client.remove(f"{directory}/restart-{step}")
+        if step == 1:
+            client.rename(f"{directory}/output", f"{directory}/renamed")
+            route.run()
+    grid.write(0, b"untagged")
+    assert all(report["written_bytes"] < MIB for report in route.run())
+    assert_equal_trees("")
+    assert all(report["read_bytes"] == report["tag_count"] == 0 for report in route.run())
+
+
+def test_renamed_directory_keeps_its_tags(route, cluster, client, directory, assert_equal_trees):
+    file = client.create(f"{directory}/running/grid")
+    for step in range(2):
+        file.write(0, generate_data(MIB))
+        cluster.run_command("tag", "add", f"{directory}/running", f"step-{step}")
+    route.run()
+    client.rename(f"{directory}/running", f"{directory}/done/cycle")
+    assert all(report["read_bytes"] == 0 for report in route.run())
+    assert_equal_trees("/done/cycle")
+
+
+def test_nested_tags_survive_a_rename(route, cluster, client, directory, assert_equal_trees):
+    file = client.create(f"{directory}/old/grid")
+    for step in range(2):
+        file.write(0, generate_data(100))
+        cluster.run_command("tag", "add", f"{directory}/old", f"inner-{step}")
+        cluster.run_command("tag", "add", directory, f"outer-{step}")
+    client.rename(f"{directory}/old", f"{directory}/new")
+    route.run()
+    assert_equal_trees("", "/new")
+
+
+def test_moved_and_removed_tags(route, cluster, second_cluster, client, directory):
+    file = client.create(f"{directory}/cycle/grid")
+    for name in ["latest", "first", "latest"]:
+        file.append(name.encode())
+        cluster.run_command("tag", "add", f"{directory}/cycle", name, "--replace")
+        route.run()
+    cluster.run_command("tag", "rm", f"{directory}/cycle", "first")
+    route.run()
+    assert list_tag_names(second_cluster, f"{directory}/cycle") == ["first", "latest"]
+    route.run("--delete")
+    assert list_tag_names(second_cluster, f"{directory}/cycle") == ["latest"]
+    assert second_cluster.run_command("read", f"{directory}/cycle@*/grid") == "latestfirstlatest"
+
+
+def test_foreign_entry_keeps_a_tag_from_the_target(
+    sync, cluster, second_cluster, client, second_client, directory, assert_equal_trees
+):
+    client.create(f"{directory}/grid")
+    cluster.run_command("tag", "add", directory, "step-0")
+    second_client.create(f"{directory}/foreign")
+    sync.assert_failure('"foreign", which the tag lacks', directory, directory, "--delete")
+    assert list_tag_names(second_cluster, directory) == []
+    second_client.remove(f"{directory}/foreign")
+    sync.run(directory, directory)
+    assert_equal_trees("")
+
+
+def test_killed_passes_publish_only_whole_tags(
+    sync, cluster, second_cluster, client, second_client, directory, assert_equal_trees
+):
+    files = [client.create(f"{directory}/tile-{index}") for index in range(8)]
+    second_client.create_directory(directory)
+    for step in range(6):
+        for file in files:
+            file.write(0, bytes([step]) * 100_000)
+        cluster.run_command("tag", "add", directory, f"step-{step}")
+        process = sync.start(directory, directory)
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            process.wait(random.uniform(0, 0.5))
+        process.kill()
+        process.wait()
+        for name in list_tag_names(second_cluster, directory):
+            expected = describe_tagged_tree(cluster, client, f"{directory}@{name}")
+            path = f"{directory}@{name}"
+            assert describe_tagged_tree(second_cluster, second_client, path) == expected
+    sync.run(directory, directory)
+    assert_equal_trees("")
+
+
+@pytest.mark.parametrize("seed", range(int(os.environ.get("PIECELOG_SYNC_SEED_COUNT", "1"))))
+def test_random_changes_between_tags(route, cluster, client, directory, assert_equal_trees, seed):
+    generator = random.Random(seed)
+    client.create_directory(directory)
+    for _ in range(8):
+        for _ in range(generator.randint(1, 15)):
+            with contextlib.suppress(piecelog.Error):
+                change_randomly(generator, client, directory)
+        name = f"step-{generator.randrange(6)}"
+        if generator.random() < 0.7:
+            cluster.run_command("tag", "add", directory, name, "--replace")
+        if generator.random() < 0.4:
+            route.run("--delete")
+    route.run("--delete")
+    assert_equal_trees("")
