@@ -2,6 +2,7 @@
 //!
 //! The serialized form of each report is the JSON that both of them return.
 
+mod audit;
 mod cluster_status;
 mod data_usage;
 mod failure_risks;
@@ -15,6 +16,7 @@ mod raft_files;
 mod recovery;
 mod versions;
 
+pub use audit::{AuditReport, collect_audit_records};
 pub use cluster_status::{
     ClusterStatus, Health, RaftGroupStatus, SpaceStatus, StorageGroupStatus, collect_cluster_status,
 };

@@ -1,5 +1,6 @@
 //! The list of commands. Each submodule defines the arguments of a few related ones and runs them.
 
+mod audit;
 mod cluster;
 mod download;
 mod fsck;
@@ -84,6 +85,8 @@ pub enum ClientCommand {
     /// Create, list or revoke access tokens
     #[command(subcommand)]
     Token(token::TokenCommand),
+    /// List who has removed, renamed, restored, tagged or administered what
+    Audit(audit::AuditCommand),
     /// Create an empty file, at version 0
     Create(namespace::CreateCommand),
     /// Create a directory
@@ -169,6 +172,7 @@ impl ClientCommand {
                  use `piecelog settings --redundancy` to change the redundancy"
             ),
             Self::Token(command) => command.run(client, options).await,
+            Self::Audit(command) => command.run(client, options).await,
             Self::Create(command) => command.run(client, options).await,
             Self::Mkdir(command) => command.run(client, options).await,
             Self::Stat(command) => command.run(client, options).await,

@@ -1,5 +1,6 @@
 //! The replicated state of a log group, and the dispatch of commands.
 
+mod audit;
 mod clones;
 mod costs;
 mod delegations;
@@ -29,6 +30,7 @@ use std::borrow::Cow;
 use std::ops::RangeInclusive;
 
 use imbl::{OrdMap, OrdSet};
+use piecelog_proto::audit::AuditLog;
 use piecelog_proto::cluster::RetentionPolicy;
 use piecelog_proto::log::VersionSelector;
 use piecelog_proto::log::delegations::DelegationToken;
@@ -62,6 +64,7 @@ pub struct LogState {
     timers: OrdSet<(u64, Timer)>,
     has_maintenance_backlog: bool,
     busy_files: BusyFiles,
+    audit: AuditLog,
     context: Context,
 }
 
@@ -76,6 +79,7 @@ impl LogState {
             timers: OrdSet::new(),
             has_maintenance_backlog: false,
             busy_files: BusyFiles::default(),
+            audit: AuditLog::default(),
             context: Context::new(options),
         }
     }
@@ -107,6 +111,13 @@ impl LogState {
 
     /// Like [`Self::apply`], but may leave work that no query depends on.
     pub fn begin_command(&mut self, command: Command) -> Result<Output, RpcError> {
+        let Some(draft) = self.draft_audit_record(&command) else {
+            return self.run_command(command);
+        };
+        self.run_command(command).inspect(|&output| self.finish_audit_record(draft, output))
+    }
+
+    fn run_command(&mut self, command: Command) -> Result<Output, RpcError> {
         self.check_delegation(&command)?;
         self.context.budget = Budget(self.context.options.maintenance_budget);
         match command {

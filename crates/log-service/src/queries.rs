@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use piecelog_history::LogState;
+use piecelog_proto::audit::{AuditPage, ListLogAudit};
 use piecelog_proto::checksum::CHUNK_BYTES;
 use piecelog_proto::compaction::TakeCompactionTasks;
 use piecelog_proto::log::space::{GetSpaceReport, SpaceReport};
@@ -94,6 +95,7 @@ impl GroupRoutes<'_> {
         self.add_linearizable(LogState::list_stored_pieces, |request| request.file.group);
         self.add_linearizable(LogState::find_lock_conflict, |request| request.file.group);
         self.add_async_handler(get_applied_index, |request| request.group);
+        self.add_async_handler(list_audit_records, |request| request.0);
         self.add_async_handler(get_space_report, |request| request.group);
         self.add_async_handler(get_piece_states, |request| request.group);
         self.add_handler(take_compaction_tasks, |request| request.group);
@@ -339,4 +341,13 @@ async fn get_space_report(
     group.replica.wait_for_read_barrier().await?;
     let create_report = group.replica.read_state().prepare_space_report();
     Ok(group.context.environment.run_blocking(create_report).await)
+}
+
+async fn list_audit_records(
+    group: Arc<LogGroup>,
+    ListLogAudit(_, query): ListLogAudit,
+) -> Result<AuditPage, RpcError> {
+    group.replica.wait_for_read_barrier().await?;
+    let log = group.replica.read_state().audit_log().clone();
+    Ok(group.context.environment.run_blocking(move || log.list_page(query)).await)
 }

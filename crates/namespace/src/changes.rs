@@ -23,11 +23,13 @@ impl Namespace {
         }
         let request_id = request.request_id;
         let context = context.with_options(&request.options);
+        let audit_drafts = self.draft_audit_records(&request, context.unix_ms);
         let result = match self.apply_change(request, recorded, map, context) {
             Ok(ChangeProgress::Applied(applied)) => Ok(applied),
             Ok(progress) => return Ok(progress),
             Err(error) => Err(error),
         };
+        self.finish_audit_records(audit_drafts, &result);
         self.results.record_result(request_id, result.clone(), context);
         Ok(ChangeProgress::Applied(result?))
     }

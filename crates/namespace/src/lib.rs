@@ -5,6 +5,7 @@
 //! records an intent to delete the history. Every inode of a file therefore has a history, and
 //! every history has an entry, a hold or an intent, or is spare.
 
+mod audit;
 mod changes;
 mod creations;
 mod deleted_files;
@@ -27,6 +28,7 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 use imbl::{OrdMap, OrdSet};
+use piecelog_proto::audit::AuditLog;
 use piecelog_proto::cluster::ClusterMap;
 use piecelog_proto::namespace::{CacheId, ChangeNamespace, EntryKind, HoldFiles, Inode, Location};
 use piecelog_proto::publication::UntaggedFile;
@@ -161,6 +163,9 @@ pub struct Namespace {
     pub replaced_files: ReplacedFiles,
     #[serde(default)]
     pub directory_tags: DirectoryTags,
+    /// A snapshot stores it separately, in chunks.
+    #[serde(skip)]
+    pub audit: AuditLog,
     intents: OrdMap<FileKey, Intent>,
     /// The locations of the creations in `intents`.
     pending_locations: OrdMap<Location, FileKey>,
@@ -182,6 +187,7 @@ impl Namespace {
             caches: OrdSet::new(),
             replaced_files: ReplacedFiles::default(),
             directory_tags: DirectoryTags::default(),
+            audit: AuditLog::default(),
             intents: OrdMap::new(),
             pending_locations: OrdMap::new(),
             spare_files: SpareFiles::default(),

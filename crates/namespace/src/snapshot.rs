@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use piecelog_proto::audit::AuditRecord;
 use piecelog_proto::directory_tags::TreeKey;
 use piecelog_proto::namespace::{EntryKey, InodeDetails, NamespaceEvent};
 use piecelog_proto::{FileKey, InodeId, Result};
@@ -14,6 +15,8 @@ use crate::{AppliedChange, Chunk, InodeRecord, Namespace, StoredTree};
 const ITEMS_PER_CHUNK: usize = 8192;
 /// The details of one inode can have 68 KiB, and an item of the directory tags about twice that.
 const DETAILS_PER_CHUNK: usize = 128;
+/// A record can have two paths of 4 KiB.
+const AUDIT_RECORDS_PER_CHUNK: usize = 1024;
 
 #[derive(Serialize, Deserialize)]
 pub enum NamespaceChunk {
@@ -28,6 +31,8 @@ pub enum NamespaceChunk {
     TaggedTrees(Vec<(TreeKey, StoredTree)>),
     /// Each with its number of references.
     TaggedEntries(Vec<(ChunkId, (Chunk, u32))>),
+    AuditRecords(Vec<(u64, Arc<AuditRecord>)>),
+    DiscardedAuditTime(u64),
 }
 
 /// Splits the items of a collection into the chunks of a snapshot.
@@ -58,6 +63,7 @@ impl Namespace {
         let replaced_files = take(&mut self.replaced_files);
         let tags = &mut self.directory_tags;
         let (trees, tagged_entries) = (take(&mut tags.trees), take(&mut tags.chunks).by_id);
+        let audit = take(&mut self.audit);
         split_into_chunks(take(&mut self.tree.inodes), |inodes| {
             let records = inodes.into_iter().map(|(id, stored)| InodeRecord::new(id, &stored));
             NamespaceChunk::Inodes(records.collect())
@@ -74,6 +80,12 @@ impl Namespace {
         .chain(split_into_chunks(take(&mut self.tree.feed.events), NamespaceChunk::Events))
         .chain(split_into_chunks(take(&mut self.results.by_request_id), NamespaceChunk::Results))
         .chain(split_into_chunks(replaced_files.undecided, NamespaceChunk::UndecidedFiles))
+        .chain(split_by_count(
+            audit.iter_records(),
+            AUDIT_RECORDS_PER_CHUNK,
+            NamespaceChunk::AuditRecords,
+        ))
+        .chain(audit.discarded_unix_ms.map(NamespaceChunk::DiscardedAuditTime))
         .chain(split_into_chunks(replaced_files.backups, NamespaceChunk::Backups))
         .chain(split_by_count(trees, DETAILS_PER_CHUNK, NamespaceChunk::TaggedTrees))
         .chain(split_by_count(
@@ -102,6 +114,14 @@ impl Namespace {
             NamespaceChunk::TaggedEntries(chunks) => {
                 let table = &mut self.directory_tags.chunks;
                 chunks.into_iter().for_each(|(id, chunk)| table.insert_chunk(id, chunk));
+            }
+            NamespaceChunk::AuditRecords(records) => {
+                for (sequence, record) in records {
+                    self.audit.restore_record(sequence, record);
+                }
+            }
+            NamespaceChunk::DiscardedAuditTime(unix_ms) => {
+                self.audit.discarded_unix_ms = Some(unix_ms)
             }
             NamespaceChunk::Legacy(chunk) => self.restore_legacy_chunk(chunk),
         }

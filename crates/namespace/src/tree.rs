@@ -165,6 +165,21 @@ impl DirectoryTree {
         StorePath::parse(&self.build_path(self.get_entry(id)?)).ok()
     }
 
+    /// Returns the absolute path that the last entry of `location` has or would have.
+    pub fn describe_entry(&self, location: &Location) -> String {
+        match self.resolve_entry(location) {
+            Ok(Resolution { entry, missing_names, .. })
+                if entry.is_some() || !missing_names.is_empty() =>
+            {
+                let mut path = entry.map(|entry| self.build_path(entry)).unwrap_or_default();
+                path.extend(missing_names.into_iter().flat_map(|name| ["/", name]));
+                path
+            }
+            _ if location.base == InodeId::ROOT => location.path.to_string(),
+            _ => location.to_string(),
+        }
+    }
+
     pub fn list_directory(
         &self,
         ListDirectory { location, start_after }: &ListDirectory,

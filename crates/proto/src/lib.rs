@@ -3,6 +3,7 @@
 //! Messages and stored records have tagged fields; [`codec`] states which changes are compatible.
 
 pub mod access;
+pub mod audit;
 pub mod checksum;
 pub mod cluster;
 pub mod codec;

@@ -26,6 +26,11 @@ pub fn is_unpublished_name(name: &str) -> bool {
     is_temporary_name(name) || name.starts_with(SYNC_NAME_PREFIX)
 }
 
+/// Returns whether `path` is `ancestor` or lies below it. The root directory is the empty string.
+pub fn is_within(path: &str, ancestor: &str) -> bool {
+    path.strip_prefix(ancestor).is_some_and(|rest| rest.is_empty() || rest.starts_with('/'))
+}
+
 /// An absolute UTF-8 path without empty, `.` or `..` components and without a trailing slash.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(try_from = "String")]

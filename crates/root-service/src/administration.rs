@@ -15,9 +15,10 @@ use piecelog_proto::membership::{
     RevokeToken, SetClusterSettings, TokenInfo,
 };
 use piecelog_proto::{Request, RpcError};
-use piecelog_rpc::Router;
+use piecelog_rpc::{Peer, Router};
 
 use super::RootService;
+use super::audit::describe_new_token;
 use super::machine::{RootCommand, RootMachine, RootOutput};
 use crate::token::{compute_key_digest, sign_token};
 
@@ -35,16 +36,16 @@ impl RootService {
         router.add_async_handler(self, Self::receive_log_load);
         router.add_async_handler(self, Self::get_group_assignment);
         router.add_async_handler(self, super::storage_batches::change_storage_groups);
-        router.add_async_handler(
-            self,
-            |service, ApplyAdminChange { revision, change }| async move {
-                service.apply_admin_change(Some(revision), change).await
+        self.add_peer_handler(
+            router,
+            |service, ApplyAdminChange { revision, change }, peer| async move {
+                service.apply_admin_change(Some(revision), change, &peer).await
             },
         );
         self.register_admin_change(router, AdminChange::Node);
         self.register_admin_change(router, AdminChange::Settings);
         self.register_admin_change(router, AdminChange::Revocation);
-        router.add_async_handler(self, Self::create_token);
+        self.add_peer_handler(router, Self::create_token);
         router.add_async_handler(self, Self::list_tokens);
         router.add_async_handler(self, |service, request: FinishVoterChange| async move {
             let command = MembershipCommand::FinishVoterChange(request);
@@ -58,8 +59,8 @@ impl RootService {
         router: &mut Router,
         create_change: fn(R) -> AdminChange,
     ) {
-        router.add_async_handler(self, move |service, request: R| async move {
-            service.apply_admin_change(None, create_change(request)).await.map(drop)
+        self.add_peer_handler(router, move |service, request: R, peer| async move {
+            service.apply_admin_change(None, create_change(request), &peer).await.map(drop)
         });
     }
 
@@ -101,6 +102,7 @@ impl RootService {
         &self,
         expected: Option<AdminRevision>,
         change: AdminChange,
+        peer: &Peer,
     ) -> Result<Result<(), AdminRevision>, RpcError> {
         if let AdminChange::Node(ChangeNode { node, change: NodeChange::DeclareLost }) = change {
             self.context.require_unreachable(node).await?;
@@ -118,6 +120,7 @@ impl RootService {
             return Ok(Err(revision));
         }
         *change_count += 1;
+        let description = self.describe_admin_change(&change);
         let command = match change {
             AdminChange::Node(request) => {
                 RootCommand::Membership(MembershipCommand::ChangeNode(request))
@@ -127,6 +130,7 @@ impl RootService {
             }
             AdminChange::Revocation(RevokeToken { name }) => RootCommand::RevokeTokens { name },
         };
+        let command = self.audit_command(peer, description, command);
         let output = replica.execute_in_term(term, command).await?;
         self.publish_map(&replica);
         output.map(|_| Ok(()))
@@ -150,7 +154,11 @@ impl RootService {
         Ok(())
     }
 
-    async fn create_token(self: Arc<Self>, request: CreateToken) -> Result<String, RpcError> {
+    async fn create_token(
+        self: Arc<Self>,
+        request: CreateToken,
+        peer: Arc<Peer>,
+    ) -> Result<String, RpcError> {
         self.record_token_key().await?;
         let CreateToken { id, name, role, lifetime, scope } = request;
         let created_unix_ms = self.context.environment.get_unix_ms();
@@ -166,7 +174,9 @@ impl RootService {
             is_revoked: false,
             scope,
         };
-        match self.execute_command(RootCommand::AddToken(token)).await? {
+        let command =
+            self.audit_command(&peer, describe_new_token(&token), RootCommand::AddToken(token));
+        match self.execute_command(command).await? {
             RootOutput::Claims(claims) => Ok(sign_token(&claims, &self.node_token).as_str().into()),
             output => unreachable!("adding a token has the output {output:?}"),
         }

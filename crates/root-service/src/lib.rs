@@ -3,6 +3,7 @@
 //! It is not on the data path: open files stay usable while it is unavailable.
 
 mod administration;
+mod audit;
 mod backups;
 mod cache_leases;
 mod cache_requests;
@@ -144,7 +145,8 @@ impl RootService {
         self.register_cache_requests(router);
         self.register_tag_requests(router);
         self.register_administration(router);
-        router.add_async_handler(self, Self::release_holds);
+        self.register_audit_requests(router);
+        self.add_peer_handler(router, Self::release_holds);
         router.add_async_handler(self, Self::get_file_permissions);
         piecelog_service::register_forwarding(router, &self.context);
     }

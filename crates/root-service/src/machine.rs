@@ -13,6 +13,7 @@ use piecelog_legacy::{ValueKind, is_legacy_record};
 use piecelog_namespace::{
     ChangeProgress, Namespace, NamespaceChunk, NamespaceCommand, TagCommand, split_into_chunks,
 };
+use piecelog_proto::audit::AuditRecord;
 use piecelog_proto::cluster::{ClusterEpoch, ClusterMap, CounterSkip};
 use piecelog_proto::codec::compression::{compress_chunk, decompress_chunk};
 use piecelog_proto::codec::{self, DecodeError};
@@ -66,6 +67,11 @@ pub enum RootCommand {
     SetLeaseTimeout(Duration),
     /// Clears [`RootMachine::must_repeat_deletions`].
     FinishRepeatedDeletions,
+    /// Applies any `command`, and adds `record` unless that fails.
+    Audited {
+        record: AuditRecord,
+        command: Option<Box<RootCommand>>,
+    },
 }
 
 #[derive(Debug)]
@@ -258,6 +264,14 @@ impl StateMachine for RootMachine {
                 self.skip_lost_commands(MAX_LOST_COMMAND_COUNT, MAX_LOST_COMMAND_COUNT);
                 RootOutput::Done
             }
+            RootCommand::Audited { record, command } => {
+                let output =
+                    command.map_or(Ok(RootOutput::Done), |command| self.apply(*command))?;
+                if !self.namespace.audit.contains_recent(&record) {
+                    self.namespace.add_audit_record(record);
+                }
+                output
+            }
             RootCommand::RecordServedVersion(_) => RootOutput::Done,
             RootCommand::SetLeaseTimeout(timeout) => {
                 self.lease_timeout = Some(timeout);
@@ -281,6 +295,9 @@ impl StateMachine for RootMachine {
 
     /// The other commands let a recovered group grow, or are repeated after another recovery.
     fn needs_second_voter(command: &RootCommand) -> bool {
+        if let RootCommand::Audited { command, .. } = command {
+            return command.as_deref().is_some_and(Self::needs_second_voter);
+        }
         matches!(
             command,
             RootCommand::Namespace(

@@ -11,7 +11,7 @@ use piecelog_namespace::{
 use piecelog_proto::namespace::{
     ChangeNamespace, DirectoryPage, FindPaths, GetInodeDetails, GetResultCount, HoldFiles, Inode,
     InodeDetails, ListDirectory, Location, Lookup, MAX_CHANGE_LEASES, MAX_FIND_FILES,
-    MAX_HELD_FILES, MAX_PRECONDITIONS, ResolvedInode, WatchNamespace, WatchResult,
+    MAX_HELD_FILES, MAX_PRECONDITIONS, NamespaceChange, ResolvedInode, WatchNamespace, WatchResult,
 };
 use piecelog_proto::path::StorePath;
 use piecelog_proto::publication::MAX_POLL_TIMEOUT;
@@ -34,7 +34,13 @@ impl RootService {
         self.add_revision_handler(router, Self::find_paths);
         self.add_peer_handler(router, Self::watch_namespace);
         self.add_peer_handler(router, |service, mut request: ChangeNamespace, peer| async move {
-            request.options.caller = peer.get_scope().and(peer.get_caller()).cloned();
+            // The most frequent changes leave no audit record, so their commands can be shorter.
+            let is_anonymous = peer.get_scope().is_none()
+                && matches!(
+                    request.change,
+                    NamespaceChange::CreateFile { .. } | NamespaceChange::SetAttributes { .. }
+                );
+            request.options.caller = peer.get_caller().filter(|_| !is_anonymous).cloned();
             service.change_namespace(request).await
         });
         router.add_async_handler(self, Self::get_result_count);

@@ -26,11 +26,13 @@ use piecelog_proto::cluster::ClusterMap;
 use piecelog_proto::consensus::{GetReplicaStatus, ReplicaStatus};
 use piecelog_proto::control::{FoundingRecord, GetGroupAssignment, WaitForReplicas};
 use piecelog_proto::disks::LogDiskFault;
+use piecelog_proto::membership::RecoverGroups;
 use piecelog_proto::{GroupId, NodeId, RpcError};
 use piecelog_raft::{GroupOrigin, RaftHost, Replica, StateMachine};
 use piecelog_root_service::{RootMachine, RootService};
 use piecelog_rpc::{ClusterRouter, Router};
 use piecelog_runtime::Task;
+use piecelog_service::audit::spawn_audited;
 use piecelog_service::{CALL_TIMEOUT, NodeContext};
 use piecelog_witness::DiskWitness;
 use tokio::sync::watch;
@@ -132,7 +134,12 @@ impl ReplicaManager {
         self.log_service.register(router);
         router.add_async_handler(&self.leader_watches, LeaderWatches::wait_for_leader);
         router.add_async_handler(self, Self::wait_for_replicas);
-        router.add_async_handler(self, Self::recover_groups);
+        router.add_handler(self, |manager, request: RecoverGroups, _, responder| {
+            let detail = if request.is_root { "the root group" } else { "log groups" };
+            let (router, recovery) =
+                (&manager.context.cluster_router, manager.clone().recover_groups(request));
+            spawn_audited(router, responder, ("node recover", detail.into(), None), recovery);
+        });
     }
 
     async fn wait_for_replicas(

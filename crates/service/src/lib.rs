@@ -1,5 +1,6 @@
 //! What the root, log and storage services of a node share.
 
+pub mod audit;
 mod context;
 pub mod departure;
 pub mod feature_level;

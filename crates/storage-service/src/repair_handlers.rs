@@ -24,8 +24,12 @@ use super::verification::verify_parts;
 pub fn register_handlers(node: &Arc<StorageNode>, router: &mut Router) {
     add_payload_handler(router, node, serve_stored_parts);
     add_payload_handler(router, node, serve_rebuilt_shards);
-    router.add_async_handler(node, async |node, DeclareDisksLost {}| {
-        Ok(declare_disks_lost(&node).await)
+    router.add_handler(node, |node, DeclareDisksLost {}, _, responder| {
+        let (router, node) = (&node.cluster_router, node.clone());
+        let name = router.get_map().nodes.get(&node.id).map(|info| info.name.clone());
+        let description = ("node declare-disks-lost", name.unwrap_or_default(), None);
+        let declaration = async move { Ok(declare_disks_lost(&node).await) };
+        piecelog_service::audit::spawn_audited(router, responder, description, declaration);
     });
     router.add_async_handler(node, verify_parts);
     router.add_async_handler(node, async |node, request| {

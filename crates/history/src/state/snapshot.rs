@@ -7,6 +7,7 @@ use std::iter::once;
 use std::time::Duration;
 
 use piecelog_legacy::ValueKind;
+use piecelog_proto::audit::AuditRecord;
 use piecelog_proto::codec::{DecodeError, compact, encode_into};
 use piecelog_proto::log::LeaseSecret;
 use piecelog_proto::log::delegations::DelegationToken;
@@ -71,6 +72,8 @@ enum Item {
     Extent(FileId, u64, #[serde(with = "compact")] Arc<Extent>),
     /// The version of a tree, a file, and its held version.
     TreeHold(#[serde(with = "compact")] ((u64, FileId), Version)),
+    AuditRecord((u64, std::sync::Arc<AuditRecord>)),
+    DiscardedAuditTime(u64),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -110,6 +113,8 @@ impl LogState {
             .chain(context.leases.timeout.map(Item::LeaseTimeout))
             .chain(iter_lazily(&self.delegations).map(Item::Delegation))
             .chain(iter_lazily(&self.tree_holds.versions).map(Item::TreeHold))
+            .chain(self.audit.iter_records().map(Item::AuditRecord))
+            .chain(self.audit.discarded_unix_ms.map(Item::DiscardedAuditTime))
             .chain(iter_lazily(&self.timers).map(Item::Timer))
             .chain(context.leases.by_id.iter_cloned().flat_map(split_lease))
             .chain(iter_lazily(&context.pieces).map(Item::Piece))
@@ -156,6 +161,8 @@ impl LogState {
             }
             Item::Delegation(delegation) => self.delegations.extend([delegation]),
             Item::TreeHold(hold) => self.tree_holds.versions.extend([hold]),
+            Item::AuditRecord((sequence, record)) => self.audit.restore_record(sequence, record),
+            Item::DiscardedAuditTime(unix_ms) => self.audit.discarded_unix_ms = Some(unix_ms),
             Item::Timer(timer) => self.timers.extend([timer]),
             Item::Lease((id, _)) if context.leases.by_id.get(id).is_some() => {
                 return Err(DecodeError::new(format_args!("lease {id} is repeated")));

@@ -10,6 +10,7 @@ use piecelog_proto::access::{FilePermissions, TokenScope, TokenUser};
 use piecelog_proto::namespace::{
     ACCESS_ACL_NAME, EntryKey, Inode, InodeChange, Location, NamespaceEvent, Owner,
 };
+use piecelog_proto::path::is_within;
 use piecelog_proto::{Error, FileKey, InodeId, Result, format_error};
 use serde::{Deserialize, Serialize};
 
@@ -313,10 +314,6 @@ impl<'a> ScopedTree<'a> {
         }
         prefixes.any(|prefix| is_within(prefix, &path)).then_some(Position::Above(path))
     }
-}
-
-fn is_within(path: &str, ancestor: &str) -> bool {
-    path.strip_prefix(ancestor).is_some_and(|rest| rest.is_empty() || rest.starts_with('/'))
 }
 
 fn describe_outer_location(location: &Location) -> Error {

@@ -1,6 +1,7 @@
 //! Runs whole nodes and real clients on the simulated platform, in virtual time.
 #![expect(clippy::unwrap_used, reason = "the helpers of tests fail by panicking")]
 
+mod audit;
 mod background_work;
 mod client;
 mod coded_groups;

@@ -45,7 +45,8 @@ macro_rules! list_methods {
 /// The lowest role that may use each method number.
 const EXPECTED_ROLES: &[(u16, Role, Sender)] = list_methods! {
     Reader: 141;
-    Node: 140 32908;
+    Admin: 142 143;
+    Node: 140 144 32908;
     Admin: 229;
     Writer: 250;
     Reader: 251 252 253;

@@ -1,0 +1,71 @@
+//! Records removals and renames, also those that a token was denied.
+
+use piecelog_proto::audit::{AuditRecord, MAX_ROOT_AUDIT_BYTES};
+use piecelog_proto::namespace::{ChangeNamespace, Location, NamespaceChange};
+use piecelog_proto::{ErrorKind, InodeId, Result};
+
+use crate::Namespace;
+
+impl Namespace {
+    /// Any command of the root group may call this.
+    pub fn add_audit_record(&mut self, record: AuditRecord) {
+        self.audit.add_record(record, MAX_ROOT_AUDIT_BYTES);
+    }
+
+    /// Describes `request` by the paths that it names before it is applied.
+    pub(crate) fn draft_audit_records(
+        &self,
+        request: &ChangeNamespace,
+        unix_ms: u64,
+    ) -> Vec<AuditRecord> {
+        let Some(caller) = &request.options.caller else { return Vec::new() };
+        let draft = |action, location: &Location, target: Option<&Location>| AuditRecord {
+            path: Some(self.tree.describe_entry(location).into()),
+            target: target.map(|target| self.tree.describe_entry(target).into()),
+            file: self
+                .tree
+                .get_entry_inode(location)
+                .ok()
+                .and_then(|inode| Some(inode.get_file()?.id)),
+            ..AuditRecord::new(caller, unix_ms, action, "")
+        };
+        match &request.change {
+            // A client cancels a change with this one, which always fails.
+            NamespaceChange::Remove { location } if *location == InodeId::ROOT.into() => Vec::new(),
+            NamespaceChange::Remove { location } => vec![draft("rm", location, None)],
+            NamespaceChange::Rename { source, target, replace } => {
+                let [moved, replaced] =
+                    [source, target].map(|location| self.tree.get_entry_inode(location).ok());
+                let is_replacement = *replace && replaced.is_some() && replaced != moved;
+                let replacement = is_replacement.then(|| draft("replace", target, None));
+                replacement.into_iter().chain([draft("mv", source, Some(target))]).collect()
+            }
+            NamespaceChange::Exchange { source, target } => {
+                vec![
+                    draft("exchange", source, Some(target)),
+                    draft("exchange", target, Some(source)),
+                ]
+            }
+            NamespaceChange::CreateFile { .. }
+            | NamespaceChange::CreateDirectory { .. }
+            | NamespaceChange::CreateSymbolicLink { .. }
+            | NamespaceChange::CreateSpecial { .. }
+            | NamespaceChange::Link { .. }
+            | NamespaceChange::CloneFile { .. }
+            | NamespaceChange::SetAttributes { .. }
+            | NamespaceChange::SetExtendedAttribute { .. }
+            | NamespaceChange::LinkBackup { .. } => Vec::new(),
+        }
+    }
+
+    /// Adds `drafts`, unless their change has failed for another reason than its permission.
+    pub(crate) fn finish_audit_records<T>(&mut self, drafts: Vec<AuditRecord>, result: &Result<T>) {
+        let is_denied =
+            result.as_ref().is_err_and(|error| error.kind == ErrorKind::PermissionDenied);
+        if is_denied || result.is_ok() {
+            drafts
+                .into_iter()
+                .for_each(|draft| self.add_audit_record(AuditRecord { is_denied, ..draft }));
+        }
+    }
+}
