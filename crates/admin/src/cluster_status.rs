@@ -22,7 +22,7 @@ use crate::failure_risks::list_risks;
 use crate::operations::locate_node;
 use crate::problems::list_problems;
 
-const MAX_CONCURRENT_NODES: usize = 256;
+pub(crate) const MAX_CONCURRENT_NODES: usize = 256;
 /// Members that disagree about their leader are queried again after each of these delays.
 const LEADER_RETRY_DELAYS: [Duration; 2] = [Duration::from_millis(100), Duration::from_millis(200)];
 

@@ -7,6 +7,7 @@ mod cluster_status;
 mod data_usage;
 mod failure_risks;
 mod fsck;
+mod load;
 mod node_status;
 mod operations;
 mod path_status;
@@ -24,6 +25,7 @@ pub use data_usage::{
     DataUsage, FilePath, FileUsage, VersionHolders, collect_data_usage, find_paths,
 };
 pub use fsck::{FileDamage, FsckReport, verify_path};
+pub use load::{ClusterLoad, LoadRow, collect_load};
 pub use node_status::NodeStatus;
 pub use operations::{
     change_node, create_restricted_token, create_token, declare_disks_lost, fetch_settings,

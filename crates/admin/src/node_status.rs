@@ -16,7 +16,7 @@ use serde::{Serialize, Serializer};
 use tokio::time::Instant;
 
 /// A node that takes longer to answer is reported as down.
-const NODE_TIMEOUT: Duration = Duration::from_secs(3);
+pub(crate) const NODE_TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Debug, Serialize)]
 pub struct NodeStatus {

@@ -84,6 +84,7 @@ export function updateChildren(parent, nodes) {
     if (!current) parent.append(node);
     else if (isPaused(current)) return;
     else if (!current.cloneNode().isEqualNode(node.cloneNode())) current.replaceWith(node);
+    else if (current.value !== node.value) current.value = node.value;
     else updateChildren(current, [...node.childNodes]);
   });
 }

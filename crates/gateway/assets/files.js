@@ -12,7 +12,8 @@ import {
   createTable,
 } from "./elements.js";
 import { formatCount, formatDuration, formatNumber, formatSize, formatTime } from "./format.js";
-import { createPageLink, createPagedTable, getPosition } from "./pagination.js";
+import { createListing } from "./listings.js";
+import { createPageLink, getPosition } from "./pagination.js";
 import { createReportCard, getReport } from "./reports.js";
 
 const PAGE_VERSION_COUNT = 50;
@@ -30,7 +31,18 @@ const FRAGMENT_LEVELS = [
 export function renderPath(path) {
   const report = getReport("stat", path);
   const isDirectory = report.value?.kind === "directory";
-  return [renderBreadcrumbs(path), ...(isDirectory ? renderDirectory(path) : renderFile(report))];
+  const cards = isDirectory ? renderDirectory(path) : renderFile(report);
+  return [renderOutage(getReport("health")), renderBreadcrumbs(path), ...cards];
+}
+
+/** The requests of the cards wait for the cluster until their timeout, so they report no outage. */
+function renderOutage(health) {
+  const text = health.isStale
+    ? "The state of the cluster is unknown, so this page may be outdated."
+    : "The cluster is unavailable, so this page may be outdated or incomplete.";
+  const banner = createElement("p", { class: "outage", role: "status" }, text);
+  banner.hidden = !health.isStale && health.value !== "unavailable";
+  return banner;
 }
 
 /** Saves version 7 of `grid.nc` as `grid.v7.nc`. `file` is the key, which overrides `path`. */
@@ -51,27 +63,33 @@ function renderBreadcrumbs(path) {
 }
 
 function renderDirectory(path) {
-  const formatFileField = (key, format) => (entry) =>
-    entry.kind === "file" ? format(entry[key]) : "";
+  const createFileColumn = (header, key, format, className) => [
+    header,
+    (entry) => (entry.kind === "file" ? format(entry[key]) : ""),
+    className,
+    key,
+  ];
   const columns = [
     [
       "Name",
       (entry) => createPathLink(entry.path, entry.name + (entry.kind === "directory" ? "/" : "")),
       "wide",
+      "name",
     ],
-    ["Version", formatFileField("version", formatCount), "number"],
-    ["Size", formatFileField("size", formatSize), "number"],
-    ["Modified (UTC)", formatFileField("modified_unix_ms", formatTime), "number optional"],
+    createFileColumn("Version", "version", formatCount, "number"),
+    createFileColumn("Size", "size", formatSize, "number"),
+    createFileColumn("Modified (UTC)", "modified_unix_ms", formatTime, "number optional"),
   ];
-  const renderEntries = (entries) => {
+  const renderTotals = (entries) => {
     const files = entries.filter(({ kind }) => kind === "file");
-    const totals = createFigures([
+    return createFigures([
       ["Files", formatCount(files.length)],
       ["Size of these files", formatSize(files.reduce((sum, { size }) => sum + size, 0))],
       ["Subdirectories", formatCount(entries.length - files.length)],
     ]);
-    return [totals, createPagedTable("page", columns, entries, "The directory is empty.")];
   };
+  const renderEntries = (entries) =>
+    createListing("page", columns, entries, "The directory is empty.", renderTotals);
   return [createReportCard("Entries", getReport("list", path), renderEntries)];
 }
 
@@ -151,13 +169,13 @@ function renderVersions(versions, createButton) {
 
 function renderTags(tags, createButton) {
   const columns = [
-    ["Tag", ({ name }) => name, "wide"],
-    ["Version", ({ version }) => formatCount(version), "number"],
+    ["Tag", ({ name }) => name, "wide", "name"],
+    ["Version", ({ version }) => formatCount(version), "number", "version"],
     [
       "Expires",
       (tag) => (tag.ttl_seconds === null ? "never" : `in ${formatDuration(tag.ttl_seconds)}`),
     ],
     ["", createButton],
   ];
-  return createPagedTable("tags", columns, tags.toReversed(), "The file has no tags.");
+  return createListing("tags", columns, tags.toReversed(), "The file has no tags.");
 }

@@ -3,6 +3,7 @@
 import { UnauthorizedError, hasToken, removeToken, storeToken } from "./api.js";
 import { updateChildren } from "./elements.js";
 import { downloadVersion, renderPath } from "./files.js";
+import { applyFilter } from "./listings.js";
 import { renderOverview } from "./overview.js";
 import { findReportError, reportEvents, trackReports } from "./reports.js";
 
@@ -60,6 +61,10 @@ signOutButton.addEventListener("click", () => {
 });
 view.addEventListener("click", ({ target }) => {
   if (target.dataset.version) downloadVersion(target.dataset).then(finishAction, finishAction);
+});
+view.addEventListener("input", ({ target }) => {
+  applyFilter(target);
+  refreshView();
 });
 window.addEventListener("hashchange", () => finishAction());
 reportEvents.addEventListener("response", ({ detail: error }) =>

@@ -24,6 +24,7 @@ import {
   renderRaftGroups,
   renderStorageGroups,
 } from "./health.js";
+import { renderLoad } from "./load.js";
 import { createReportCard, getReport } from "./reports.js";
 
 const INCOMPLETE_TEXT = "Unknown: not all log groups answer.";
@@ -41,6 +42,7 @@ export function renderOverview() {
   return [
     renderHealth(status),
     createBlock("row", renderTraffic(activity)),
+    ...renderLoad(getReport("load")),
     createBlock(
       "row",
       createBlock(

@@ -5,16 +5,23 @@ import { formatCount } from "./format.js";
 
 const PAGE_ROW_COUNT = 100;
 
-const parseQuery = () => new URLSearchParams(location.hash.split("?")[1]);
+export const parseQuery = () => new URLSearchParams(location.hash.split("?")[1]);
 
 /** Returns 0 on the first page. */
 export const getPosition = (name) => Math.max(0, parseInt(parseQuery().get(name)) || 0);
 
-export function createPageLink(text, name, position) {
+/** Returns the current fragment with the values of `changes`. */
+export function buildFragment(changes) {
   const query = parseQuery();
-  query.set(name, position);
-  return createElement("a", { href: `${location.hash.split("?")[0]}?${query}` }, text);
+  for (const [name, value] of Object.entries(changes)) {
+    if (value) query.set(name, value);
+    else query.delete(name);
+  }
+  return `${location.hash.split("?")[0]}?${query}`;
 }
+
+export const createPageLink = (text, name, position) =>
+  createElement("a", { href: buildFragment({ [name]: position }) }, text);
 
 /** Like `createTable`, for the page whose index is the position `name`. */
 export function createPagedTable(name, columns, rows, emptyText) {

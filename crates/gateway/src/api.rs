@@ -9,8 +9,9 @@ use axum::http::HeaderMap;
 use axum::{Extension, Json};
 use futures::{StreamExt, TryStreamExt};
 use piecelog_admin::{
-    ClusterStatus, DataUsage, PathStatus, TagSummary, collect_data_usage, describe_path,
-    describe_tagged_entry, list_directory_tag_summaries, list_tag_summaries, summarize_version,
+    ClusterLoad, ClusterStatus, DataUsage, Health, PathStatus, TagSummary, collect_data_usage,
+    describe_path, describe_tagged_entry, list_directory_tag_summaries, list_tag_summaries,
+    summarize_version,
 };
 use piecelog_client::{ErrorKind, Version, VersionSelector, VersionSummary};
 use piecelog_proto::compaction::BLOCK_BYTES;
@@ -38,6 +39,15 @@ pub(crate) async fn get_cluster_status(
     State(state): State<SharedState>,
 ) -> Json<Arc<ClusterStatus>> {
     Json(state.sampler.get_status().await)
+}
+
+/// Unlike the status, it reveals nothing that a restricted token may not know.
+pub(crate) async fn get_health(State(state): State<SharedState>) -> Json<Health> {
+    Json(state.sampler.get_status().await.health)
+}
+
+pub(crate) async fn get_load(State(state): State<SharedState>) -> Json<ClusterLoad> {
+    Json(state.get_load().await)
 }
 
 pub(crate) async fn get_activity(State(state): State<SharedState>) -> Json<VecDeque<Sample>> {

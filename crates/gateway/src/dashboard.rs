@@ -27,6 +27,8 @@ pub(crate) fn build_router() -> Router<SharedState> {
         "format.js": "text/javascript",
         "health.js": "text/javascript",
         "icon.svg": "image/svg+xml",
+        "listings.js": "text/javascript",
+        "load.js": "text/javascript",
         "main.js": "text/javascript",
         "overview.js": "text/javascript",
         "pagination.js": "text/javascript",

@@ -1,13 +1,16 @@
 //! `/metrics`: totals of the whole cluster, and the gateway's own counters.
 
+use std::sync::atomic::AtomicU64;
+
 use axum::extract::State;
 use axum::http::{StatusCode, header};
 use axum::response::IntoResponse;
-use piecelog_admin::{ClusterStatus, Health};
+use piecelog_admin::{ClusterLoad, ClusterStatus, Health};
+use piecelog_proto::load::Load;
 use prometheus_client::encoding::text;
 use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::family::Family;
-use prometheus_client::metrics::gauge::ConstGauge;
+use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::registry::Registry;
 
 use crate::state::{GatewayState, SharedState};
@@ -50,6 +53,18 @@ const CLUSTER_COUNTERS: &[ClusterMetric] = &[
     }),
 ];
 
+/// A name, a help text and the function that returns the rate.
+type LoadMetric = (&'static str, &'static str, fn(&Load) -> f64);
+
+/// A directory has only the first three.
+const LOAD_GAUGES: [LoadMetric; 5] = [
+    ("writes_per_second", "Recent commits", |load| load.writes),
+    ("write_bytes_per_second", "Bytes in recent commits", |load| load.write_bytes),
+    ("reads_per_second", "Recent requests for a read plan", |load| load.reads),
+    ("read_bytes_per_second", "Bytes recently fetched from storage nodes", |load| load.read_bytes),
+    ("requests_per_second", "Recent requests of every method", |load| load.requests),
+];
+
 #[derive(Default)]
 pub(crate) struct RequestMetrics {
     responses: Family<[(&'static str, u16); 1], Counter>,
@@ -66,6 +81,7 @@ pub(crate) async fn serve_metrics(State(state): State<SharedState>) -> impl Into
     let status = state.sampler.get_status().await;
     let mut registry = Registry::with_prefix("piecelog");
     register_cluster_metrics(registry.sub_registry_with_prefix("cluster"), &status);
+    register_load_metrics(&mut registry, &state.get_load().await);
     register_gateway_metrics(registry.sub_registry_with_prefix("gateway"), &state);
     let mut body = String::new();
     text::encode(&mut body, &registry).expect("writing to a string succeeds");
@@ -84,6 +100,22 @@ fn register_cluster_metrics(registry: &mut Registry, status: &ClusterStatus) {
     if status.health != Health::Unavailable {
         for &(name, help, get_value) in CLUSTER_COUNTERS {
             registry.register(name, help, ConstCounter::new(get_value(status)));
+        }
+    }
+}
+
+fn register_load_metrics(registry: &mut Registry, load: &ClusterLoad) {
+    for (label, rows, gauges) in [
+        ("token", &load.tokens, &LOAD_GAUGES[..]),
+        ("machine", &load.machines, &LOAD_GAUGES[..]),
+        ("directory", &load.directories, &LOAD_GAUGES[..3]),
+    ] {
+        for &(name, help, get_rate) in gauges {
+            let family = Family::<[(&str, String); 1], Gauge<f64, AtomicU64>>::default();
+            for row in rows {
+                family.get_or_create(&[(label, row.name.clone())]).set(get_rate(&row.per_second));
+            }
+            registry.register(format!("{label}_{name}"), help, family);
         }
     }
 }

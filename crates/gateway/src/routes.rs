@@ -35,12 +35,14 @@ pub(crate) fn build_router(state: SharedState) -> Router {
         .route("/api/tags/{*path}", get(api::list_tags))
         .route("/api/fragments/{*path}", get(api::sample_fragments))
         .route("/api/events/{*path}", get(events::stream_events))
+        .route("/api/health", get(api::get_health))
         .route("/api/sign/{*path}", get(api::sign_urls))
         .layer(from_fn_with_state(state.clone(), require_file_credentials));
     Router::new()
         .route("/api/status", get(api::get_cluster_status))
         .route("/api/activity", get(api::get_activity))
         .route("/api/hot-files", get(api::list_hot_files))
+        .route("/api/load", get(api::get_load))
         .route("/api/usage", get(api::get_data_usage))
         .route("/metrics", get(metrics::serve_metrics))
         .fallback(async || {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use piecelog_admin::DataUsage;
+use piecelog_admin::{ClusterLoad, DataUsage, collect_load};
 use piecelog_client::Client;
 
 use crate::cached::Cached;
@@ -29,6 +29,7 @@ pub(crate) struct GatewayState {
     pub(crate) sampler: Sampler,
     pub(crate) hot_files: Cached<Vec<HotFile>>,
     pub(crate) data_usage: Cached<DataUsage>,
+    load: Cached<ClusterLoad>,
     pub(crate) metrics: RequestMetrics,
 }
 
@@ -43,6 +44,7 @@ impl GatewayState {
             sampler: Sampler::default(),
             hot_files: Cached::new(SAMPLE_INTERVAL),
             data_usage: Cached::new(DATA_USAGE_MAX_AGE),
+            load: Cached::new(SAMPLE_INTERVAL),
             metrics: RequestMetrics::default(),
         }
     }
@@ -56,6 +58,11 @@ impl GatewayState {
             0 => UrlSigner::new(token),
             epoch_id => UrlSigner::new(&format!("{} {epoch_id}", token.as_str()).into()),
         }
+    }
+
+    pub(crate) async fn get_load(&self) -> ClusterLoad {
+        let status = self.sampler.get_status().await;
+        self.load.get_or_compute(collect_load(&self.client, &status)).await
     }
 
     pub(crate) fn get_own_session(&self) -> Session {

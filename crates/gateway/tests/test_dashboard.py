@@ -253,3 +253,56 @@ def test_long_path_and_clones_fit_a_narrow_screen(page, private_cluster, start_g
     size_cell = space.locator("td.number").first.bounding_box()
     assert size_cell["x"] + size_cell["width"] <= 390
     assert page.evaluate("document.documentElement.scrollWidth") == 390
+
+
+def test_listing_has_a_filter_and_sorting(page, gateway, client, directory):
+    for name, size in [("step-10", 1), ("step-9", 300), ("Step-11 ?&#", 20), ("other", 4000)]:
+        client.create(f"{directory}/{name}").write(0, b"x" * size)
+    sign_in(page, f"{gateway.url}/#{directory}", gateway.token)
+    entries = page.get_by_label("Entries")
+    names = entries.locator("td.wide")
+    page.get_by_label("Filter").press_sequentially("step", delay=400)
+    expect(entries).to_contain_text("Files3Size of these files321 B")
+    entries.get_by_role("link", name="Name").click()
+    expect(names).to_have_text(["step-9", "step-10", "Step-11 ?&#"])
+    entries.get_by_role("link", name="Size").click()
+    expect(names).to_have_text(["step-10", "Step-11 ?&#", "step-9"])
+    entries.get_by_role("link", name="Size").click()
+    page.reload()
+    expect(names).to_have_text(["step-9", "Step-11 ?&#", "step-10"])
+    page.get_by_label("Filter").fill("?&#")
+    expect(names).to_have_text(["Step-11 ?&#"])
+    page.get_by_role("navigation").get_by_role("link", name="Files").click()
+    expect(page.get_by_label("Filter")).to_have_value("")
+
+
+def test_file_page_reports_an_outage(page, private_cluster, start_gateway):
+    private_cluster.run_command("create", "/grid")
+    # No request about the file can fail within the timeout of an expectation.
+    open_path(page, start_gateway(private_cluster, "--timeout", "10m"), "/grid")
+    expect(page.get_by_label("Summary")).to_contain_text("Latest version")
+    expect(page.get_by_role("status")).to_be_hidden()
+    private_cluster.kill_node(0)
+    private_cluster.kill_node(1)
+    expect(page.get_by_role("status")).to_contain_text("The cluster is unavailable")
+    private_cluster.start()
+    expect(page.get_by_role("status")).to_be_hidden()
+
+
+def test_load_names_the_token_machine_and_directory(page, private_cluster, start_gateway, tmp_path):
+    directory, config = '/<b>"run"\\\n7', private_cluster.create_writer_config(tmp_path)
+    gateway = start_gateway(private_cluster)
+    sign_in(page, gateway.url, gateway.token)
+    with piecelog.connect(config) as client:
+        file = client.create(f"{directory}/grid")
+        card = page.get_by_label("Busiest directories")
+        label = r'piecelog_directory_writes_per_second{directory="/<b>\"run\"\\\n7"}'
+        for is_reported in [
+            lambda: '<b>"run"' in card.inner_text(),
+            lambda: config.stem in page.get_by_label("Busiest tokens").inner_text(),
+            lambda: "/127." in page.get_by_label("Busiest machines").inner_text(),
+            lambda: label in gateway.send_request("/metrics").text,
+            lambda: config.stem in private_cluster.run_command("status"),
+        ]:
+            wait_until(lambda is_reported=is_reported: file.write(0, b"x") and is_reported())
+    expect(page.locator("main b")).to_have_count(0)

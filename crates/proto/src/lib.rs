@@ -20,6 +20,7 @@ pub mod file_listing;
 pub mod gateway;
 mod id;
 pub mod limits;
+pub mod load;
 pub mod log;
 pub mod log_activity;
 pub mod membership;

@@ -33,7 +33,7 @@ pub struct MethodStatistics {
     pub sample: RequestSample,
 }
 
-/// Describes a fixed share of the requests, from their arrival until their response is queued.
+/// Estimates the durations of all requests from a sample, from the arrival until the response is queued.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct RequestSample {
     pub bucket_counts: [u64; DURATION_BUCKET_COUNT],
@@ -43,11 +43,11 @@ pub struct RequestSample {
 }
 
 impl RequestSample {
-    pub fn add_request(&mut self, duration: Duration, is_error: bool) {
+    pub fn add_requests(&mut self, count: u32, duration: Duration, is_error: bool) {
         let index = (0..).map_while(get_bucket_bound).take_while(|&bound| bound < duration).count();
-        self.bucket_counts[index] += 1;
-        self.total_duration += duration;
-        self.error_count += u64::from(is_error);
+        self.bucket_counts[index] += u64::from(count);
+        self.total_duration += duration * count;
+        self.error_count += u64::from(count) * u64::from(is_error);
     }
 
     pub fn add_sample(&mut self, other: &Self) {

@@ -9,6 +9,7 @@ use piecelog_proto::{Role, RpcError};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
+use crate::load::ConnectionLoad;
 use crate::{CapabilityKey, Secret, TokenClaims};
 
 /// The permissions of one token, which all of its connections share.
@@ -69,6 +70,8 @@ pub struct Peer {
     /// The sender, or the client for which a relay has sent the request. It is `None` for the own
     /// requests of a node, and for the relayed commits of an unrestricted token.
     pub client: Option<ClientIdentity>,
+    /// `None` unless the connection is that of a client.
+    pub(crate) load: Option<Arc<ConnectionLoad>>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

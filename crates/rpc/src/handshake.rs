@@ -14,6 +14,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::frame::{FrameHeader, OutboundFrame};
+use crate::load::ConnectionLoad;
 use crate::transport::Transport;
 use crate::{Authenticator, Payload, Peer, Secret};
 
@@ -99,7 +100,8 @@ pub(crate) async fn receive_hello(
     }
     let machine = describe_machine(&hello.host_name, address);
     let client = grant.identify_client(machine, hello.checks_modes);
-    let peer = Peer { grant, endpoint: hello.sender.filter(|_| is_node), client };
+    let load = client.as_ref().map(|client| ConnectionLoad::new(client.caller.clone()));
+    let peer = Peer { grant, endpoint: hello.sender.filter(|_| is_node), client, load };
     Ok((Arc::new(peer), is_node && hello.is_for_consensus))
 }
 

@@ -15,6 +15,7 @@ mod first_ready;
 mod frame;
 mod group_call;
 mod handshake;
+mod load;
 mod member_call;
 mod moved_nodes;
 mod pool;
@@ -40,6 +41,7 @@ pub use credentials::{CertificateAuthority, ClusterAccess, NodeCertificate, Secr
 pub use first_ready::poll_first_ready;
 pub use frame::{Payload, inspect_frame};
 pub use group_call::CallError;
+pub use load::LoadTable;
 pub use pool::{ConnectionPool, PoolOptions};
 pub use private_toml::{
     check_reloadable_file, describe_toml_error, parse_private_toml, redact_secrets,

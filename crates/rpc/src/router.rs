@@ -12,7 +12,7 @@ use crate::frame::InboundFrame;
 use crate::relay::Relay;
 use crate::relay::identity::{IDENTITY_FLAG, adopt_identity};
 use crate::responder::ResponseChannel;
-use crate::{RequestStatistics, Responder};
+use crate::{LoadTable, RequestStatistics, Responder};
 
 struct Route {
     name: &'static str,
@@ -27,7 +27,10 @@ impl Route {
         let handler = Box::new(move |frame: InboundFrame, channel: ResponseChannel| {
             match R::decode_body(&frame.body) {
                 Ok(request) => match check_arguments(&channel, &request) {
-                    Ok(()) => handler(request, frame, channel),
+                    Ok(()) => {
+                        channel.peer.load.iter().for_each(|load| load.count_request(&request));
+                        handler(request, frame, channel)
+                    }
                     Err(error) => channel.reject_request(error),
                 },
                 Err(error) => channel.reject_request(format_error!(
@@ -87,6 +90,7 @@ pub struct Router {
     relay_routes: FxHashMap<u16, Route>,
     relay: Arc<OnceLock<Relay>>,
     statistics: Arc<RequestStatistics>,
+    load_table: Arc<LoadTable>,
 }
 
 impl Router {
@@ -97,11 +101,16 @@ impl Router {
             relay_routes: FxHashMap::default(),
             relay: Arc::default(),
             statistics: Arc::default(),
+            load_table: Arc::default(),
         }
     }
 
     pub fn statistics(&self) -> &Arc<RequestStatistics> {
         &self.statistics
+    }
+
+    pub fn load_table(&self) -> &Arc<LoadTable> {
+        &self.load_table
     }
 
     /// Registers `handler(service, request, payload, responder)`. It runs on the task of the

@@ -64,6 +64,7 @@ impl Default for ServerOptions {
 pub struct Server {
     shared: Arc<Shared>,
     _accept_task: Task,
+    _load_task: Task,
 }
 
 struct Shared {
@@ -103,7 +104,9 @@ impl Server {
         });
         let accept_task =
             shared.router.environment().spawn(shared.clone().accept_connections(listener));
-        Ok(Self { shared, _accept_task: accept_task })
+        let load_task =
+            shared.router.environment().spawn(shared.router.load_table().clone().collect_periods());
+        Ok(Self { shared, _accept_task: accept_task, _load_task: load_task })
     }
 
     /// Replaces the certificate for later connections.
@@ -177,6 +180,9 @@ impl Shared {
         let result = hello.and_then(|hello| Ok((self.admit_connection(number, &hello.0)?, hello)));
         send_handshake_result(&mut transport, result.as_ref().map(drop)).await?;
         let (request_time, (peer, is_for_consensus)) = result?;
+        if let Some(load) = peer.load.clone() {
+            self.router.load_table().add_connection(load);
+        }
         Ok(Session { transport, peer, is_for_consensus, request_time })
     }
 

@@ -8,6 +8,7 @@ use piecelog_proto::cluster::{NodeHealth, NodeState};
 use piecelog_proto::consensus::VerifyRaftFiles;
 use piecelog_proto::control::AnnounceMember;
 use piecelog_proto::disks::{DiskStatus, GetLogDiskFault, ListDisks, LogDiskFault};
+use piecelog_proto::load::GetLoad;
 use piecelog_proto::statistics::GetRequestStatistics;
 use piecelog_rpc::Router;
 use piecelog_runtime::{DiskSpace, Environment, Task};
@@ -155,6 +156,9 @@ impl Services {
                 responder.respond(Ok(statistics.list_methods()));
             },
         );
+        router.add_async_handler(&router.load_table().clone(), async |table, GetLoad {}| {
+            Ok(table.compute_rates())
+        });
         piecelog_rpc::register_relay(&mut router, &self.context.cluster_router);
         router.add_async_handler(self, |services, VerifyRaftFiles {}| async move {
             let mut paths = Vec::from_iter(services.identity_scrubber.verify_identity().await);

@@ -1,12 +1,14 @@
 //! `status`.
 
+mod load;
+
 use std::cmp::Reverse;
 
 use anyhow::{Result, ensure};
 use clap::Args;
 use piecelog_admin::{
-    ClusterStatus, DataUsage, FileUsage, Health, NodeStatus, RaftGroupStatus,
-    collect_cluster_status, collect_data_usage,
+    ClusterLoad, ClusterStatus, DataUsage, FileUsage, Health, NodeStatus, RaftGroupStatus,
+    collect_cluster_status, collect_data_usage, collect_load,
 };
 use piecelog_client::Client;
 use piecelog_proto::GroupId;
@@ -25,7 +27,7 @@ pub struct StatusCommand {
     /// Exit with 1 unless the cluster is healthy
     #[arg(long)]
     check: bool,
-    /// Omit what holds the data, which takes a scan of every index; use this for frequent polls
+    /// Omit the load, and what holds the data, which takes a scan of every index; use this for frequent polls
     #[arg(long)]
     brief: bool,
 }
@@ -35,6 +37,7 @@ struct StatusReport<'a> {
     #[serde(flatten)]
     status: &'a ClusterStatus,
     data_usage: Option<DataUsage>,
+    load: Option<ClusterLoad>,
 }
 
 impl StatusCommand {
@@ -44,6 +47,7 @@ impl StatusCommand {
             "status requires a token without paths and without a UID"
         );
         let status = collect_cluster_status(client).await;
+        let load = if self.brief { None } else { Some(collect_load(client, &status).await) };
         let data_usage =
             if self.brief { None } else { Some(collect_data_usage(client, &status).await) };
         let mut sections = vec![
@@ -55,11 +59,14 @@ impl StatusCommand {
         if status.nodes.iter().any(|node| !node.is_up) {
             sections.push("The totals and backlogs omit the nodes that are down.".to_owned());
         }
+        sections.extend(load.iter().flat_map(load::format_load));
         if let Some(usage) = &data_usage {
             sections.extend([format_file_usage(usage), format_held_versions(&usage.files)]);
         }
-        let printed = options
-            .print_report(&StatusReport { status: &status, data_usage }, sections.join("\n\n"));
+        let printed = options.print_report(
+            &StatusReport { status: &status, data_usage, load },
+            sections.join("\n\n"),
+        );
         ensure!(
             !self.check || status.health == Health::Healthy,
             "the cluster is {}",

@@ -42,6 +42,6 @@ pub(crate) fn adopt_identity(frame: &mut InboundFrame, peer: &mut Arc<Peer>) -> 
         .map_err(|error| format_error!(PermissionDenied, "malformed client identity: {error}"))?;
     frame.header.method &= !IDENTITY_FLAG;
     let (grant, endpoint) = (peer.grant.clone(), peer.endpoint.clone());
-    *peer = Arc::new(Peer { grant, endpoint, client: Some(client) });
+    *peer = Arc::new(Peer { grant, endpoint, client: Some(client), load: None });
     Ok(())
 }

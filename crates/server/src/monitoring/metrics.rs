@@ -143,7 +143,7 @@ const VOLUME_COUNTERS: &[Metric<Vec<DiskStatus>>] = &[
 const METHOD_COUNTERS: &[Metric<MethodStatistics>] = &[
     ("requests", "Received requests", |method| method.request_count),
     ("request_payload_bytes", "Bulk data in the requests", |method| method.payload_bytes),
-    ("sampled_request_errors", "Errors among the timed requests", |method| {
+    ("sampled_request_errors", "Errors, estimated from a sample of the requests", |method| {
         method.sample.error_count
     }),
 ];
@@ -221,7 +221,8 @@ fn encode_method_durations(
     encoder: &mut DescriptorEncoder<'_>,
     methods: &[MethodStatistics],
 ) -> fmt::Result {
-    let (name, help) = ("request_duration_seconds", "Time to answer, for a sample of the requests");
+    let (name, help) =
+        ("request_duration_seconds", "Time to answer, estimated from a sample of the requests");
     let mut metric = encoder.encode_descriptor(name, help, None, MetricType::Histogram)?;
     let bounds = (0..)
         .map(|index| get_bucket_bound(index).map_or(f64::INFINITY, |bound| bound.as_secs_f64()));

@@ -22,6 +22,7 @@ mod hung_disks;
 mod hung_pieces;
 mod inline_writes;
 mod intents;
+mod load;
 mod lock_holders;
 mod log_disks;
 mod log_failover;

@@ -44,7 +44,7 @@ macro_rules! list_methods {
 
 /// The lowest role that may use each method number.
 const EXPECTED_ROLES: &[(u16, Role, Sender)] = list_methods! {
-    Reader: 141;
+    Reader: 141 145;
     Admin: 142 143;
     Node: 140 144 32908;
     Admin: 229;
