@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use piecelog_proto::access::{Caller, FileAccess, FilePermissions, GetFilePermissions};
-use piecelog_proto::{FileId, FileKey, GroupId, RpcError, format_error};
+use piecelog_proto::{FileId, FileKey, GroupId, RpcError, Version, format_error};
 use piecelog_rpc::ClientIdentity;
 use rustc_hash::FxHashMap;
 use tokio::time::Instant;
@@ -81,7 +81,7 @@ impl LogGroup {
         }
         if age >= RENEWAL_AGE && !std::mem::replace(&mut entry.is_renewing, true) {
             let (group, caller) = (self.clone(), client.caller.clone());
-            let renewal = async move { group.fetch_permissions(&caller, file).await };
+            let renewal = async move { group.fetch_permissions(&caller, file, access).await };
             self.context.environment.spawn(renewal).detach();
         }
         true
@@ -93,7 +93,8 @@ impl LogGroup {
         file: FileKey,
         access: FileAccess,
     ) -> Result<(), RpcError> {
-        let (permissions, is_confirmed) = self.fetch_permissions(&client.caller, file).await;
+        let (permissions, is_confirmed) =
+            self.fetch_permissions(&client.caller, file, access).await;
         if permissions.permits(access, client.checks_modes) {
             return Ok(());
         }
@@ -146,9 +147,16 @@ impl LogGroup {
     }
 
     /// Also returns whether a majority of the root group has confirmed the permissions.
-    async fn fetch_permissions(&self, caller: &Caller, file: FileKey) -> (FilePermissions, bool) {
+    async fn fetch_permissions(
+        &self,
+        caller: &Caller,
+        file: FileKey,
+        access: FileAccess,
+    ) -> (FilePermissions, bool) {
         let scope = caller.scope.clone().expect("only a restricted token is checked");
-        let mut request = GetFilePermissions { scope, file, allow_stale: false };
+        let version =
+            if let FileAccess::ReadVersion(version) = access { Some(version) } else { None };
+        let mut request = GetFilePermissions { scope, file, version, allow_stale: false };
         let (context, request_time) = (&self.context, Instant::now());
         let deadline = request_time + MAJORITY_TIMEOUT;
         let mut answer = context.call_group_until(GroupId::ROOT, &request, deadline).await.ok();
@@ -166,7 +174,7 @@ impl LogGroup {
         (permissions.unwrap_or_default(), is_confirmed)
     }
 
-    fn list_token_pins(&self, caller: &Caller, file: FileId) -> Vec<piecelog_proto::Version> {
+    fn list_token_pins(&self, caller: &Caller, file: FileId) -> Vec<Version> {
         let scanner = self.replica.read_state().create_pin_scanner();
         scanner.list_token_pins(file, caller.token_id)
     }

@@ -10,6 +10,7 @@ use piecelog_proto::gateway::HasTimedPin;
 use piecelog_proto::log::pins::{
     ListPins, MAX_LISTED_PINS, PinId, PinSummary, ReleaseSelectedPins, SelectPins,
 };
+use piecelog_rpc::Responder;
 use piecelog_service::audit::spawn_audited;
 
 use super::{GroupRoutes, LogGroup};
@@ -24,7 +25,12 @@ impl GroupRoutes<'_> {
         self.add_async_handler(list_pins, |request| request.group);
         self.add_async_handler(has_timed_pin, |request| request.version.file.group);
         self.add_async_handler(select_pins, |request| request.file.group);
-        let release = |group: Arc<LogGroup>, request: ReleaseSelectedPins, responder| {
+        let release = |group: Arc<LogGroup>,
+                       request: ReleaseSelectedPins,
+                       responder: Responder<ReleaseSelectedPins>| {
+            if request.pins.is_empty() {
+                return responder.respond(Ok(()));
+            }
             let detail = format!("{} pins", request.pins.len());
             let description = ("pin release", detail, Some(request.file.id));
             let router = group.context.cluster_router.clone();

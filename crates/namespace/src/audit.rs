@@ -1,15 +1,32 @@
-//! Records removals and renames, also those that a token was denied.
+//! Records removals and renames, also those that a token was denied, and changes of directory tags.
 
+use piecelog_proto::access::Caller;
 use piecelog_proto::audit::{AuditRecord, MAX_ROOT_AUDIT_BYTES};
+use piecelog_proto::directory_tags::TreeKey;
 use piecelog_proto::namespace::{ChangeNamespace, Location, NamespaceChange};
 use piecelog_proto::{ErrorKind, InodeId, Result};
 
 use crate::Namespace;
+use crate::tree::ChangeContext;
 
 impl Namespace {
     /// Any command of the root group may call this.
     pub fn add_audit_record(&mut self, record: AuditRecord) {
         self.audit.add_record(record, MAX_ROOT_AUDIT_BYTES);
+    }
+
+    pub(crate) fn audit_directory_tag(
+        &mut self,
+        caller: Option<&Caller>,
+        (action, tag): (&str, String),
+        TreeKey { directory, version }: TreeKey,
+        context: ChangeContext,
+    ) {
+        let Some(caller) = caller else { return };
+        let path = self.tree.find_path(directory).map_or("/".into(), |path| path.as_str().into());
+        let record =
+            AuditRecord::new(caller, context.unix_ms, action, format!("{tag}: version {version}"));
+        self.add_audit_record(AuditRecord { path: Some(path), ..record });
     }
 
     /// Describes `request` by the paths that it names before it is applied.

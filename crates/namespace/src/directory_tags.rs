@@ -6,6 +6,7 @@
 mod attempts;
 mod chunks;
 mod queries;
+mod restricted;
 
 use std::ops::RangeInclusive;
 use std::sync::Arc;
@@ -21,6 +22,7 @@ pub use self::attempts::{Attempt, AttemptId, TagCommand};
 pub(crate) use self::chunks::ChunkId;
 use self::chunks::ChunkTable;
 pub use self::chunks::{Chunk, TreeCapture};
+pub use self::restricted::{ChunkIndex, ScopedTags};
 
 /// A clone takes constant time. A snapshot stores `trees` and `chunks` separately, in chunks.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

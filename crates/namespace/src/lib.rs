@@ -37,7 +37,8 @@ use serde::{Deserialize, Serialize};
 
 pub use self::creations::Creation;
 pub use self::directory_tags::{
-    Attempt, AttemptId, Chunk, DirectoryTags, StoredTree, TagCommand, TreeCapture,
+    Attempt, AttemptId, Chunk, ChunkIndex, DirectoryTags, ScopedTags, StoredTree, TagCommand,
+    TreeCapture,
 };
 pub use self::feed::MAX_EVENT_COUNT;
 use self::holds::Holds;

@@ -22,7 +22,12 @@ pub(crate) fn check_permission(
     for precondition in &options.preconditions {
         tree.check_lookup(&precondition.location.to_last_entry())?;
     }
-    tree.check_change(change)
+    match change {
+        NamespaceChange::CloneFile { target, .. } if options.has_tagged_source => {
+            tree.check_creation(target)
+        }
+        _ => tree.check_change(change),
+    }
 }
 
 /// Returns the owner of the inodes that a change creates, if its token has a UID.

@@ -93,6 +93,8 @@ pub struct GetUploadCapability {
 pub struct GetFilePermissions {
     pub scope: Arc<TokenScope>,
     pub file: FileKey,
+    /// If the file is deleted, the answer tells whether a directory tag lets the token read this version.
+    pub version: Option<Version>,
     /// Lets any replica answer.
     pub allow_stale: bool,
 }

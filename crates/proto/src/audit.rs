@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::log::{AuditKey, AuditLog};
 use crate::access::Caller;
+use crate::publication::NewTag;
 use crate::{FileId, GroupId, define_methods};
 
 define_methods! {
@@ -65,6 +66,12 @@ impl AuditRecord {
         let texts = [&*self.token, &*self.machine, &*self.action, &*self.detail];
         (RECORD_BYTES + texts.iter().chain(&paths).map(|text| text.len()).sum::<usize>()) as u64
     }
+}
+
+/// Returns the action and the detail of the record of a new tag.
+pub fn describe_new_tag(NewTag { name, ttl, replace }: &NewTag) -> (&'static str, String) {
+    let ttl = ttl.map(|ttl| format!(" --ttl {ttl:?}")).unwrap_or_default();
+    ("tag add", format!("{name}{ttl}{}", if *replace { " --replace" } else { "" }))
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

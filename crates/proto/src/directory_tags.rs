@@ -5,10 +5,12 @@
 //! of the tag. The log groups hold the versions of the files until the root group ends the tree.
 
 use std::ops::RangeInclusive;
+use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::access::Caller;
 use crate::codec::compact;
 use crate::log::{FileStatus, VersionSelector};
 use crate::namespace::{EntryKey, Inode, InodeDetails, Location};
@@ -101,6 +103,9 @@ pub struct ChangeDirectoryTag {
     pub location: Location,
     pub change: TagChange,
     pub poll_timeout: Duration,
+    /// Set by the root leader, which discards the value of a client.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub caller: Option<Arc<Caller>>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -100,6 +100,7 @@ pub struct RootService {
     tag_leader: tag_leader::TagLeader,
     /// With the term to which they belong.
     cache_leases: Mutex<Option<(u64, cache_leases::CacheLeases)>>,
+    chunk_index: Arc<tokio::sync::Mutex<piecelog_namespace::ChunkIndex>>,
     usage: Mutex<ClusterUsage>,
     log_loads: Mutex<LogLoads>,
     /// What each node has reported in this term. The controller copies it into the map.
@@ -131,6 +132,7 @@ impl RootService {
             storage_batches: Default::default(),
             tag_leader: Default::default(),
             cache_leases: Mutex::default(),
+            chunk_index: Arc::default(),
             usage: Mutex::default(),
             log_loads: Mutex::default(),
             reported_health: Mutex::default(),

@@ -2,12 +2,13 @@
 
 use std::sync::Arc;
 
-use piecelog_namespace::DirectoryTree;
-use piecelog_proto::access::{FilePermissions, GetFilePermissions};
+use piecelog_namespace::{DirectoryTree, Namespace, ScopedTags};
+use piecelog_proto::access::{FilePermissions, GetFilePermissions, TokenScope};
 use piecelog_proto::namespace::{
-    DirectoryPage, EntryKey, Inode, InodeDetails, ListDirectory, Location, ResolvedInode,
+    DirectoryPage, EntryKey, Inode, InodeDetails, ListDirectory, Location, NamespaceChange,
+    ResolvedInode,
 };
-use piecelog_proto::{Result, RpcError, format_error};
+use piecelog_proto::{FileKey, Result, RpcError, Version, format_error};
 use piecelog_rpc::Peer;
 
 use super::RootService;
@@ -15,12 +16,65 @@ use super::RootService;
 impl RootService {
     pub(super) async fn get_file_permissions(
         self: Arc<Self>,
-        GetFilePermissions { scope, file, allow_stale }: GetFilePermissions,
+        GetFilePermissions { scope, file, version, allow_stale }: GetFilePermissions,
     ) -> Result<FilePermissions, RpcError> {
         if !allow_stale {
             self.query_latest(|_| ()).await?;
         }
-        self.read_namespace(|namespace| namespace.tree.restrict(&scope).get_file_permissions(file))
+        let mut permissions = self.read_namespace(|namespace| {
+            namespace.tree.restrict(&scope).get_file_permissions(file)
+        })?;
+        if let Some(version) = version.filter(|_| !permissions.has_inode)
+            && self.is_tagged_readable(scope, file, version).await?
+        {
+            permissions.readable_versions.push(version);
+        }
+        Ok(permissions)
+    }
+
+    /// Returns the value of [`piecelog_proto::namespace::ChangeOptions::has_tagged_source`].
+    pub(super) async fn has_tagged_source(
+        self: &Arc<Self>,
+        change: &NamespaceChange,
+        peer: &Peer,
+    ) -> Result<bool, RpcError> {
+        let (&NamespaceChange::CloneFile { source, version, .. }, Some(scope)) =
+            (change, peer.get_scope())
+        else {
+            return Ok(false);
+        };
+        let request = GetFilePermissions {
+            scope: scope.clone(),
+            file: source,
+            version: Some(version),
+            allow_stale: false,
+        };
+        Ok(!self.clone().get_file_permissions(request).await?.readable_versions.is_empty())
+    }
+
+    async fn is_tagged_readable(
+        &self,
+        scope: Arc<TokenScope>,
+        file: FileKey,
+        version: Version,
+    ) -> Result<bool, RpcError> {
+        let namespace = self.read_namespace(Namespace::clone)?;
+        Ok(self
+            .query_scoped_tags(namespace, scope, move |tags| tags.is_readable(file, version))
+            .await?)
+    }
+
+    pub(super) async fn query_scoped_tags<T: Send + 'static>(
+        &self,
+        namespace: Namespace,
+        scope: Arc<TokenScope>,
+        query: impl FnOnce(&mut ScopedTags) -> T + Send + 'static,
+    ) -> T {
+        let mut index = self.chunk_index.clone().lock_owned().await;
+        self.context
+            .environment
+            .run_blocking(move || query(&mut namespace.restrict_tags(&scope, &mut index)))
+            .await
     }
 }
 
@@ -68,11 +122,9 @@ pub(super) fn find_child(tree: &DirectoryTree, entry: &EntryKey, peer: &Peer) ->
     tree.find_child(entry).filter(|_| peer.get_scope().is_none_or(|scope| is_visible(scope)))
 }
 
-/// Of an inode that the token may not read, only the ACLs and the target of a link are visible.
 pub(super) fn get_details(tree: &DirectoryTree, inode: &Inode, peer: &Peer) -> InodeDetails {
-    let mut details = tree.get_details(inode.id);
-    if peer.get_scope().is_some_and(|scope| !tree.restrict(scope).is_readable(inode)) {
-        details.extended_attributes.retain(|name, _| name.starts_with("system."));
+    match peer.get_scope() {
+        Some(scope) => tree.restrict(scope).get_details(inode),
+        None => tree.get_details(inode.id),
     }
-    details
 }

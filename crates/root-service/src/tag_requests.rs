@@ -11,7 +11,7 @@ use piecelog_proto::directory_tags::{
 use piecelog_proto::namespace::Location;
 use piecelog_proto::publication::{MAX_POLL_TIMEOUT, NewTag, validate_tag_name};
 use piecelog_proto::{ErrorKind, Result, RpcError, Version, format_error};
-use piecelog_rpc::Router;
+use piecelog_rpc::{Peer, Router};
 use tokio::time::{Instant, sleep_until};
 
 use super::RootService;
@@ -20,16 +20,18 @@ use super::path_requests::describe_interruption;
 
 impl RootService {
     pub(super) fn register_tag_requests(self: &Arc<Self>, router: &mut Router) {
-        self.add_revision_handler(router, Self::change_directory_tag);
-        self.add_revision_handler(router, Self::list_directory_tags);
-        self.add_revision_handler(router, Self::look_up_tagged);
-        self.add_revision_handler(router, Self::list_tagged_entries);
+        self.add_peer_handler(router, Self::change_directory_tag);
+        self.add_peer_handler(router, Self::list_directory_tags);
+        self.add_peer_handler(router, Self::look_up_tagged);
+        self.add_peer_handler(router, Self::list_tagged_entries);
     }
 
     async fn change_directory_tag(
         self: Arc<Self>,
-        request: ChangeDirectoryTag,
+        mut request: ChangeDirectoryTag,
+        peer: Arc<Peer>,
     ) -> Result<Option<Version>, RpcError> {
+        request.caller = peer.get_caller().cloned();
         let ChangeDirectoryTag { request_id, known_result_count, location, .. } = request.clone();
         let (TagChange::Add { tag: NewTag { name, .. }, .. } | TagChange::Remove { name }) =
             &request.change;
@@ -69,14 +71,19 @@ impl RootService {
     async fn list_directory_tags(
         self: Arc<Self>,
         request: ListDirectoryTags,
+        peer: Arc<Peer>,
     ) -> Result<Vec<DirectoryTag>, RpcError> {
         let namespace = self.get_complete_namespace(&request.location).await?;
+        if let Some(scope) = peer.get_scope() {
+            namespace.tree.restrict(scope).check_tags(&request.location, false)?;
+        }
         Ok(namespace.list_directory_tags(&request, self.read_tag_clock_ms()?)?)
     }
 
     async fn look_up_tagged(
         self: Arc<Self>,
         request: LookupTagged,
+        peer: Arc<Peer>,
     ) -> Result<Option<TaggedLookup>, RpcError> {
         let deadline = Instant::now() + request.poll_timeout.min(MAX_POLL_TIMEOUT);
         let location = match request.tree {
@@ -85,7 +92,18 @@ impl RootService {
         };
         loop {
             let namespace = self.get_complete_namespace(&location).await?;
-            match namespace.look_up_tagged(&request, self.read_tag_clock_ms()?) {
+            let clock_ms = self.read_tag_clock_ms()?;
+            let result = match peer.get_scope().cloned() {
+                None => namespace.look_up_tagged(&request, clock_ms),
+                Some(scope) => {
+                    let request = request.clone();
+                    self.query_scoped_tags(namespace.clone(), scope, move |tags| {
+                        tags.look_up(&request, clock_ms)
+                    })
+                    .await
+                }
+            };
+            match result {
                 Err(error)
                     if error.kind == ErrorKind::VersionNotFound && Instant::now() < deadline => {}
                 result => return Ok(result?),
@@ -104,9 +122,16 @@ impl RootService {
     async fn list_tagged_entries(
         self: Arc<Self>,
         request: ListTaggedEntries,
+        peer: Arc<Peer>,
     ) -> Result<TaggedPage, RpcError> {
-        let tags = self.query_latest(|state| state.namespace.directory_tags.clone()).await?;
-        Ok(tags.list_entries(&request, self.options.max_page_length)?)
+        let namespace = self.query_latest(|state| state.namespace.clone()).await?;
+        let max_count = self.options.max_page_length;
+        let Some(scope) = peer.get_scope().cloned() else {
+            return Ok(namespace.directory_tags.list_entries(&request, max_count)?);
+        };
+        Ok(self
+            .query_scoped_tags(namespace, scope, move |tags| tags.list_entries(&request, max_count))
+            .await?)
     }
 
     /// Returns the latest namespace, once no cache can contradict what `location` names in it.

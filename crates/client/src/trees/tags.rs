@@ -210,6 +210,7 @@ impl Client {
         let session = &self.session;
         let start_deadline = session.compute_deadline();
         let request = ChangeDirectoryTag {
+            caller: None,
             request_id: self.generate_request_id(),
             known_result_count: self.fetch_result_count(start_deadline).await?,
             location,

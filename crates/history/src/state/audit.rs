@@ -1,9 +1,9 @@
 //! Records restores, and changes of tags and of retention, under the caller of their lease.
 
-use piecelog_proto::audit::{AuditLog, AuditRecord, MAX_LOG_AUDIT_BYTES};
+use piecelog_proto::audit::{AuditLog, AuditRecord, MAX_LOG_AUDIT_BYTES, describe_new_tag};
 use piecelog_proto::log::{Change, Commit, VersionSelector};
 use piecelog_proto::publication::{
-    AddTag, JoinCollectiveTag, NewTag, RemoveTag, SetRetention, VersionAction, VersionChange,
+    AddTag, JoinCollectiveTag, RemoveTag, SetRetention, VersionAction, VersionChange,
 };
 
 use super::LogState;
@@ -70,11 +70,6 @@ impl LogState {
         }
         self.audit.add_record(draft, MAX_LOG_AUDIT_BYTES);
     }
-}
-
-fn describe_new_tag(NewTag { name, ttl, replace }: &NewTag) -> (&'static str, String) {
-    let ttl = ttl.map(|ttl| format!(" --ttl {ttl:?}")).unwrap_or_default();
-    ("tag add", format!("{name}{ttl}{}", if *replace { " --replace" } else { "" }))
 }
 
 fn describe_restore(selector: &VersionSelector, fence: bool) -> (&'static str, String) {

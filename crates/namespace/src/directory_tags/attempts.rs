@@ -8,6 +8,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use imbl::{OrdMap, Vector};
+use piecelog_proto::access::Caller;
+use piecelog_proto::audit::describe_new_tag;
 use piecelog_proto::directory_tags::{
     ChangeDirectoryTag, MAX_DIRECTORY_RANK_COUNT, MAX_TAGGED_ENTRY_COUNT, MAX_TREE_COUNT,
     TagChange, TreeKey,
@@ -65,6 +67,8 @@ pub struct Attempt {
     pub requests: OrdMap<u32, u128>,
     deadline_ms: u64,
     pub(super) draft: Option<Draft>,
+    /// The caller of the last rank.
+    caller: Option<Arc<Caller>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -143,8 +147,15 @@ impl DirectoryTags {
         }
         self.last_attempt_id += 1;
         let requests = OrdMap::new();
-        let attempt =
-            Attempt { directory, tag, rank_count, requests, deadline_ms: u64::MAX, draft: None };
+        let attempt = Attempt {
+            directory,
+            tag,
+            rank_count,
+            requests,
+            deadline_ms: u64::MAX,
+            draft: None,
+            caller: None,
+        };
         self.attempts.insert(self.last_attempt_id, attempt);
         Ok(self.last_attempt_id)
     }
@@ -334,9 +345,12 @@ impl Namespace {
     /// Returns `None` if the request has joined an attempt.
     fn begin_tag_change(
         &mut self,
-        ChangeDirectoryTag { request_id, location, change, .. }: ChangeDirectoryTag,
+        ChangeDirectoryTag { request_id, location, change, caller, .. }: ChangeDirectoryTag,
         context: ChangeContext,
     ) -> Result<Option<AppliedChange>> {
+        if let Some(scope) = caller.as_ref().and_then(|caller| caller.scope.as_ref()) {
+            self.tree.restrict(scope).check_tags(&location, true)?;
+        }
         let inode = self.tree.get_inode(&location)?;
         require_directory(&inode, &location)?;
         let tags = &mut self.directory_tags;
@@ -346,6 +360,7 @@ impl Namespace {
                 let key = key
                     .ok_or_else(|| format_error!(VersionNotFound, "tag {name:?} does not exist"))?;
                 tags.remove_tree(key);
+                self.audit_directory_tag(caller.as_deref(), ("tag rm", name), key, context);
                 Ok(Some(AppliedChange { tag_version: Some(key.version), ..inode.into() }))
             }
             TagChange::Add { tag, rank, rank_count, timeout } => {
@@ -363,6 +378,7 @@ impl Namespace {
                     return Err(error);
                 }
                 attempt.requests.insert(rank, request_id);
+                attempt.caller = caller;
                 attempt.deadline_ms = attempt.deadline_ms.min(deadline_ms);
                 tags.pending_requests.insert(request_id);
                 Ok(None)
@@ -382,6 +398,15 @@ impl Namespace {
         for request_id in attempt.requests.values() {
             tags.pending_requests.remove(request_id);
             self.results.record_result(*request_id, result.clone(), context);
+        }
+        if let Ok(AppliedChange { tag_version: Some(version), .. }) = result {
+            let key = TreeKey { directory: attempt.directory, version };
+            self.audit_directory_tag(
+                attempt.caller.as_deref(),
+                describe_new_tag(&attempt.tag),
+                key,
+                context,
+            );
         }
     }
 

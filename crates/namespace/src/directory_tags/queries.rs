@@ -27,6 +27,16 @@ impl Namespace {
         request: &LookupTagged,
         clock_ms: u64,
     ) -> Result<Option<TaggedLookup>> {
+        self.look_up_checked(request, clock_ms, |_, _| Ok(()))
+    }
+
+    /// Calls `check_search` for each directory of the tree before it looks at an entry in it.
+    pub(super) fn look_up_checked(
+        &self,
+        request: &LookupTagged,
+        clock_ms: u64,
+        mut check_search: impl FnMut(TreeKey, InodeId) -> Result<()>,
+    ) -> Result<Option<TaggedLookup>> {
         let LookupTagged { location, min_version, .. } = request;
         let tags = &self.directory_tags;
         let (key, base, names) = match &request.tree {
@@ -44,7 +54,10 @@ impl Namespace {
             &TreeSelection::Key(key) => (key, location.base, location.path.components().collect()),
         };
         let tree = tags.get_tree(key)?;
-        let (relative_path, entry) = tags.resolve_names(tree, base, &names, location)?;
+        let (relative_path, entry) =
+            tags.resolve_names(tree, base, &names, location, |directory| {
+                check_search(key, directory)
+            })?;
         let tag = describe_tree(key, tree, clock_ms);
         Ok(Some(TaggedLookup { tag, entry, relative_path }))
     }
@@ -152,7 +165,7 @@ impl DirectoryTags {
         })
     }
 
-    fn get_tree(&self, key @ TreeKey { version, .. }: TreeKey) -> Result<&StoredTree> {
+    pub(super) fn get_tree(&self, key @ TreeKey { version, .. }: TreeKey) -> Result<&StoredTree> {
         self.trees.get(&key).ok_or_else(|| match self.ended_versions.contains(&version.0) {
             true => format_error!(
                 VersionExpired,
@@ -180,6 +193,7 @@ impl DirectoryTags {
         base: InodeId,
         names: &[&str],
         location: &Location,
+        mut check_search: impl FnMut(InodeId) -> Result<()>,
     ) -> Result<(String, TaggedEntry)> {
         let describe_absence =
             || format_error!(NotFound, "{location} does not exist in the directory tag");
@@ -189,6 +203,7 @@ impl DirectoryTags {
             let directory = ancestry.last().map(|(_, entry)| &entry.inode);
             directory.map_or(Ok(()), |inode| require_directory(inode, location))?;
             let key = EntryKey::new(directory.map_or(base, |inode| inode.id), &name);
+            check_search(key.directory)?;
             let entry = match name.as_str() {
                 "" | "." => continue,
                 ".." => {

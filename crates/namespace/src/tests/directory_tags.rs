@@ -29,6 +29,7 @@ impl Fixture {
     fn request_tag_change(&mut self, change: TagChange) {
         self.last_request_id += 1;
         let request = ChangeDirectoryTag {
+            caller: None,
             request_id: self.last_request_id,
             known_result_count: self.namespace.results.get_total_count(),
             location: parse_path("/run"),

@@ -8,17 +8,18 @@ use std::collections::BTreeMap;
 
 use piecelog_proto::access::{FilePermissions, TokenScope, TokenUser};
 use piecelog_proto::namespace::{
-    ACCESS_ACL_NAME, EntryKey, Inode, InodeChange, Location, NamespaceEvent, Owner,
+    ACCESS_ACL_NAME, EntryKey, Inode, InodeChange, InodeDetails, Location, NamespaceEvent, Owner,
 };
 use piecelog_proto::path::is_within;
 use piecelog_proto::{Error, FileKey, InodeId, Result, format_error};
 use serde::{Deserialize, Serialize};
 
+use super::acl::Acl;
 use super::{DirectoryTree, Resolution};
 
 pub(crate) const READ: u16 = 4;
 pub(crate) const WRITE: u16 = 2;
-const SEARCH: u16 = 1;
+pub(crate) const SEARCH: u16 = 1;
 const STICKY_BIT: u16 = 0o1000;
 pub(crate) const DEFAULT_OWNER: Owner = Owner { user_id: 0, group_id: 0 };
 
@@ -66,8 +67,12 @@ impl<'a> ScopedTree<'a> {
         self.locate_entry(entry).is_some()
     }
 
-    pub fn is_readable(&mut self, inode: &Inode) -> bool {
-        self.locate_inode(inode) == Some(Position::Inside) && self.has_permission(inode, READ)
+    pub fn get_details(&mut self, inode: &Inode) -> InodeDetails {
+        let mut details = self.tree.get_details(inode.id);
+        if self.locate_inode(inode) != Some(Position::Inside) || !self.has_permission(inode, READ) {
+            remove_private_details(&mut details);
+        }
+        details
     }
 
     /// Returns the only names that are visible in `directory`, or `None` if all of them are.
@@ -198,19 +203,34 @@ impl<'a> ScopedTree<'a> {
 
     /// Returns whether the mode or the access ACL of `inode` grants all of the bits `permission`.
     pub(crate) fn has_permission(&self, inode: &Inode, permission: u16) -> bool {
-        let (Some(user), owner) = (self.get_user(), inode.owner.unwrap_or(DEFAULT_OWNER)) else {
-            return true;
-        };
-        let shift = if user.user_id == owner.user_id {
-            6
-        } else if let Some((acl, _)) = self.tree.find_acl(inode.id, ACCESS_ACL_NAME) {
-            return acl.permits_non_owner(user, owner.group_id, permission);
-        } else if user.group_ids.contains(&owner.group_id) {
-            3
-        } else {
-            0
-        };
-        inode.mode >> shift & permission == permission
+        let details = self.tree.details.get(&inode.id);
+        let acl = details.and_then(|details| details.extended_attributes.get(ACCESS_ACL_NAME));
+        check_mode(self.get_user(), inode, acl, permission)
+    }
+
+    /// Succeeds if the token has `permission` for the tags of the inode `id`, or if that is no directory.
+    pub(crate) fn check_tag_access(&mut self, id: InodeId, permission: u16) -> Result<()> {
+        // A tree that has lost its name can outlive its directory.
+        if self.tree.get_inode(&id.into()).is_ok_and(|inode| {
+            !inode.is_directory()
+                || (self.enter_directory(id) == Some(Position::Inside)
+                    && self.has_permission(&inode, permission))
+        }) {
+            return Ok(());
+        }
+        Err(format_error!(
+            PermissionDenied,
+            "the token may not {} the tags of directory {id}",
+            if permission == WRITE { "change" } else { "read" }
+        ))
+    }
+
+    /// Succeeds if the token may list the tags of the directory at `location`, or with `is_change` change them.
+    pub fn check_tags(&mut self, location: &Location, is_change: bool) -> Result<()> {
+        let inode = self.find_changeable_inode(location, true)?;
+        inode.map_or(Ok(()), |inode| {
+            self.check_tag_access(inode.id, if is_change { WRITE } else { SEARCH })
+        })
     }
 
     fn check_directory(&self, directory: &Inode, location: &Location) -> Result<()> {
@@ -251,7 +271,14 @@ impl<'a> ScopedTree<'a> {
             ([], Some(entry)) if inodes.len() > 1 => self.locate_entry(entry),
             ([], _) => self.locate_inode(&resolution.inode),
             (names, _) => self.enter_directory(resolution.inode.id).and_then(|position| {
-                names.iter().try_fold(position, |parent, name| self.locate_child(parent, name))
+                let mut children = names.iter();
+                let child = children
+                    .try_fold(position.clone(), |parent, name| self.locate_child(parent, name));
+                // `NAME@SELECTOR` of a path of the token may be found missing, but not be created.
+                child.or_else(|| {
+                    let tagged = self.locate_child(position, names[0].rsplit_once('@')?.0)?;
+                    (tagged == Position::Inside).then_some(Position::Above(String::new()))
+                })
             }),
         };
         Ok(Some((resolution, position.ok_or_else(describe_denial)?)))
@@ -314,6 +341,31 @@ impl<'a> ScopedTree<'a> {
         }
         prefixes.any(|prefix| is_within(prefix, &path)).then_some(Position::Above(path))
     }
+}
+
+/// Returns whether the mode of `inode`, or its `access_acl`, grants `user` all of the bits `permission`.
+pub(crate) fn check_mode(
+    user: Option<&TokenUser>,
+    inode: &Inode,
+    access_acl: Option<&impl AsRef<[u8]>>,
+    permission: u16,
+) -> bool {
+    let (Some(user), owner) = (user, inode.owner.unwrap_or(DEFAULT_OWNER)) else { return true };
+    let shift = if user.user_id == owner.user_id {
+        6
+    } else if let Some(acl) = access_acl.and_then(|value| Acl::parse(value.as_ref()).ok()) {
+        return acl.permits_non_owner(user, owner.group_id, permission);
+    } else if user.group_ids.contains(&owner.group_id) {
+        3
+    } else {
+        0
+    };
+    inode.mode >> shift & permission == permission
+}
+
+/// Of an inode that a token may not read, only the ACLs and the target of a link are visible.
+pub(crate) fn remove_private_details(details: &mut InodeDetails) {
+    details.extended_attributes.retain(|name, _| name.starts_with("system."));
 }
 
 fn describe_outer_location(location: &Location) -> Error {

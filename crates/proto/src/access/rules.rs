@@ -4,6 +4,9 @@ use std::any::Any;
 
 use super::GetUploadCapability;
 use crate::consensus::WaitForLeader;
+use crate::directory_tags::{
+    ChangeDirectoryTag, ListDirectoryTags, ListTaggedEntries, LookupTagged,
+};
 use crate::gateway::{AddTimedPin, HasTimedPin};
 use crate::log::delegations::{
     AcquireDelegation, RecallDelegation, ReleaseDelegation, RenewDelegations,
@@ -75,6 +78,7 @@ define_access_rules! {
 
     Lookup, ListDirectory, GetInodeDetails, FillCache, WatchNamespace => |_| Namespace;
     ChangeNamespace, HoldFiles => |_| Namespace;
+    ChangeDirectoryTag, ListDirectoryTags, LookupTagged, ListTaggedEntries => |_| Namespace;
 
     GetFileStatus, GetRetention, RecallDelegation => |request| File(request.file, Stat);
     FindLockConflict, ProbeSharedFlock, ReclaimLocks => |request| File(request.file, Lock);

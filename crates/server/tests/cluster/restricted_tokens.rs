@@ -1,6 +1,7 @@
 //! Tokens with paths or a UID, also with requests that name IDs which they were never given.
 
 mod data;
+mod directory_tags;
 mod modes;
 mod paths;
 
