@@ -78,17 +78,15 @@ impl LogGroup {
             client.expect("the options are valid")
         });
         let file = client.attach_file(request.file, 0);
-        let mut data =
-            file.read_planned(plan.clone(), &ranges).await.map_err(|error| match error.kind {
-                ErrorKind::Unavailable => RpcError::Refused(error.message),
-                _ => error.into(),
-            })?;
+        let parts = file.read_packed(&plan, &ranges).await.map_err(|error| match error.kind {
+            ErrorKind::Unavailable => RpcError::Refused(error.message),
+            _ => error.into(),
+        })?;
         for run in plan.runs.iter_mut().filter(|run| is_packed(run, &plan.pack_indexes)) {
             run.source = RunSource::Zeros;
         }
-        plan.runs.extend(ranges.iter().map(|range| {
-            let (offset, length) = (range.start, range.len());
-            let source = RunSource::Inline(data.split_to(length as usize).into());
+        plan.runs.extend(parts.into_iter().map(|(offset, data)| {
+            let (length, source) = (data.len() as u64, RunSource::Inline(data.into()));
             PlanRun { rows: StridedRange { offset, length, stride: length, count: 1 }, source }
         }));
         Ok(plan)
