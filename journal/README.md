@@ -35,6 +35,7 @@ Each entry has a problem, the options with their numbers, and the choice.
 - [Keeping HTTP range readers on one version](decisions/gateway.md)
 - [Idle files](decisions/idle-files.md)
 - [Ranges need an immutable URL](decisions/immutable-range-urls.md)
+- [The audit log, and rates by caller](decisions/audit-and-load.md)
 - [Restricted tokens](decisions/restricted-tokens.md)
 - [Who may use a lease](decisions/lease-ownership.md)
 - [Starting and finding the processes of a local cluster](decisions/local-cluster.md)

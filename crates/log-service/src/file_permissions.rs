@@ -108,6 +108,7 @@ impl LogGroup {
             return self.check_access_without_inode(&client.caller, id, access).await;
         }
         let action = match access {
+            FileAccess::Stat if !permissions.has_path => return Err(describe_removal(id)),
             FileAccess::Stat => "look up",
             FileAccess::Lock => "lock",
             FileAccess::Read | FileAccess::ReadVersion(_) => "read",
@@ -140,9 +141,7 @@ impl LogGroup {
             {
                 Ok(())
             }
-            FileAccess::Read | FileAccess::ReadVersion(_) => {
-                Err(format_error!(NotFound, "the file with ID {id} has been removed").into())
-            }
+            FileAccess::Read | FileAccess::ReadVersion(_) => Err(describe_removal(id)),
         }
     }
 
@@ -166,7 +165,9 @@ impl LogGroup {
             let deadline = Instant::now() + REPLICA_TIMEOUT;
             answer = context.call_group_directly(GroupId::ROOT, &request, deadline).await.ok();
         }
-        if let Some(answer) = answer.as_mut().filter(|answer| !answer.has_inode) {
+        if let Some(answer) =
+            answer.as_mut().filter(|answer| !answer.has_path && !answer.is_readable)
+        {
             answer.readable_versions.extend(self.list_token_pins(caller, file.id));
         }
         let key = (caller.token_id, file.id);
@@ -178,4 +179,8 @@ impl LogGroup {
         let scanner = self.replica.read_state().create_pin_scanner();
         scanner.list_token_pins(file, caller.token_id)
     }
+}
+
+fn describe_removal(id: FileId) -> RpcError {
+    format_error!(NotFound, "the file with ID {id} has been removed").into()
 }

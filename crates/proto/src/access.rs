@@ -93,7 +93,7 @@ pub struct GetUploadCapability {
 pub struct GetFilePermissions {
     pub scope: Arc<TokenScope>,
     pub file: FileKey,
-    /// If the file is deleted, the answer tells whether a directory tag lets the token read this version.
+    /// If the file has no path, the answer tells whether a directory tag lets the token read this version.
     pub version: Option<Version>,
     /// Lets any replica answer.
     pub allow_stale: bool,
@@ -105,6 +105,8 @@ pub struct FilePermissions {
     pub revision: u64,
     /// False if the file has been deleted, or has not been created yet.
     pub has_inode: bool,
+    /// False also if the file has been removed, but keeps its inode. Its last path then counts.
+    pub has_path: bool,
     /// Whether the token can look up one of the file's paths.
     pub is_visible: bool,
     pub is_readable: bool,

@@ -24,7 +24,7 @@ impl RootService {
         let mut permissions = self.read_namespace(|namespace| {
             namespace.tree.restrict(&scope).get_file_permissions(file)
         })?;
-        if let Some(version) = version.filter(|_| !permissions.has_inode)
+        if let Some(version) = version.filter(|_| !permissions.has_path && !permissions.is_readable)
             && self.is_tagged_readable(scope, file, version).await?
         {
             permissions.readable_versions.push(version);

@@ -2,7 +2,7 @@
 //!
 //! The token must be able to search the tagged directory, which must lie in one of its paths. Within the
 //! tree, the tagged mode of an inode and its current mode must both permit an access. A file that still
-//! has an inode is governed by that alone, so only a deleted file is ever looked up in a tree.
+//! has a path is governed by that alone, so only a removed file is ever looked up in a tree.
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
@@ -94,7 +94,7 @@ impl ScopedTags<'_> {
         Ok(page)
     }
 
-    /// Returns whether some tree lets the token read `version` of the deleted `file`.
+    /// Returns whether some tree lets the token read `version` of the removed `file`.
     pub fn is_readable(&mut self, file: FileKey, version: Version) -> Result<bool> {
         for &tree in self.namespace.directory_tags.trees.keys().rev() {
             if self.live.check_tag_access(tree.directory, SEARCH).is_err() {

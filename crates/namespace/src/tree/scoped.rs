@@ -98,6 +98,7 @@ impl<'a> ScopedTree<'a> {
         FilePermissions {
             revision: self.tree.get_revision(),
             has_inode: inode.is_some(),
+            has_path: inode.is_some_and(|inode| inode.link_count > 0),
             is_visible: visible.is_some(),
             is_readable: visible.is_some_and(|inode| self.has_permission(&inode, READ)),
             is_writable: visible.is_some_and(|inode| self.has_permission(&inode, WRITE)),

@@ -148,7 +148,7 @@ pub struct ChangeOptions {
     /// Set by the root leader, which discards the value of a client.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub caller: Option<Arc<Caller>>,
-    /// Set by the root leader if a directory tag lets a restricted `caller` read the deleted source of a clone.
+    /// Set by the root leader if a directory tag lets a restricted `caller` read the removed source of a clone.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_tagged_source: bool,
     /// Holds the file that the change creates, so that no removal can precede the hold.

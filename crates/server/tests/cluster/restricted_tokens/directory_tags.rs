@@ -74,7 +74,7 @@ fn a_token_uses_only_the_tags_of_directories_in_its_paths() {
 fn the_tagged_and_the_current_modes_both_apply() {
     run_cluster(3, async |cluster, admin| {
         let mut keys = Vec::new();
-        for name in ["public", "private", "closed/inner", "later/inner"] {
+        for name in ["open/public", "private", "closed/inner", "later/inner"] {
             keys.push(create_file(admin, &format!("/run/{name}"), "data").await.key());
         }
         set_attributes(admin, "/run/private", Some(0o600), None).await.unwrap();
@@ -82,13 +82,13 @@ fn the_tagged_and_the_current_modes_both_apply() {
         let closed = admin.lookup_entry("/run/closed", false).await.unwrap().id;
         admin.add_directory_tag("/run", build_tag("one")).await.unwrap();
         set_attributes(admin, "/run/later", Some(0o700), None).await.unwrap();
-        for name in ["public", "private", "closed/inner", "closed", "later/inner"] {
+        for name in ["open/public", "open", "private", "closed/inner", "closed", "later/inner"] {
             admin.remove(&format!("/run/{name}")).await.unwrap();
         }
         sleep(Duration::from_secs(1)).await;
 
         let client = connect_restricted(cluster, admin, &[], Some(&[1001, 100])).await;
-        assert_eq!(read_path(&client, "/run@one/public").await.unwrap(), "data");
+        assert_eq!(read_path(&client, "/run@one/open/public").await.unwrap(), "data");
         for &key in &keys[1..] {
             client
                 .attach_file(key, 0)
