@@ -1,9 +1,10 @@
-//! Deletes a piece when, and only when, its log group says that it is dead (I6).
+//! Deletes a piece when, and only when, its log group says that it is dead (I6), or is [abandoned](abandoned_groups).
 //!
 //! The node asks about each new piece until it is settled. From then on, the death queue of its
 //! storage group reports its death, and is read when the group's leader signals deaths. The node asks about all of its pieces after a start, when a
 //! disk has joined the store, after a gap in a death queue, and rarely as a backstop.
 
+mod abandoned_groups;
 mod chunks;
 mod deletion_gate;
 
@@ -35,8 +36,12 @@ const SCAN_INTERVAL_PER_PIECE: Duration = Duration::from_millis(1);
 /// Uploads and commits run between the steps, instead of waiting for the thread or the index lock.
 const DELETES_PER_STEP: usize = 64;
 
-/// Runs one reclaimer for each log group.
 pub async fn reclaim_pieces(node: Arc<StorageNode>) {
+    join(run_reclaimers(node.clone()), abandoned_groups::reclaim_abandoned_groups(&node)).await;
+}
+
+/// Runs one reclaimer for each log group.
+async fn run_reclaimers(node: Arc<StorageNode>) {
     let mut maps = node.cluster_router.subscribe_map();
     let (mut tasks, pacer) = (BTreeMap::new(), RoundPacer::new(node.options.reclamation_interval));
     maps.mark_changed();

@@ -161,10 +161,11 @@ fn the_other_hall_leads_all_groups_within_a_second_and_no_voter_moves() {
                 let groups = cluster.get_map().raft_groups.clone();
                 let survivors = surviving.map(|index| Some(cluster.get_node_id(index)));
                 lost.into_iter().for_each(|index| cluster.cut_power(index));
-                sleep(Duration::from_secs(1)).await;
+                let start_time = Instant::now();
+                tokio::join!(append_text(files, "b"), sleep(Duration::from_secs(1)));
+                assert!(start_time.elapsed() < Duration::from_millis(1500), "seed {seed}");
                 let leaders = list_leaders(cluster, client, 4).await;
                 assert!(leaders.iter().all(|leader| survivors.contains(leader)), "{leaders:?}");
-                append_text(files, "b").await;
                 expected.push('b');
                 sleep(3 * cluster.get_map().settings.replacement_timeout).await;
                 assert_eq!(cluster.get_map().raft_groups, groups);

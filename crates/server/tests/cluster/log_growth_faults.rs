@@ -109,17 +109,22 @@ fn a_survivor_from_before_the_addition_of_a_group_recovers_the_cluster() {
     });
 }
 
-/// Known issue: storage nodes reclaim only the pieces of the log groups in their map.
 #[test]
-#[should_panic(expected = "awaiting_reclamation_bytes: Some(8)")]
 fn the_pieces_of_a_group_that_a_recovery_has_missed_are_reclaimed() {
     run_with_storage_nodes(async |cluster| {
+        let kept_file = cluster.connect_client().await.create("/kept", false).await.unwrap();
+        kept_file.append("kept".into()).await.unwrap();
+        sleep(Duration::from_secs(1)).await;
         let lost_nodes = restore_survivor_without_group(cluster).await;
         (3..6).for_each(|index| cluster.cut_power(index));
         cluster.start_nodes(0..3).await;
         let client = cluster.connect_client().await;
         cluster.recover_groups(&client, &lost_nodes).await;
         cluster.start_nodes(3..6).await;
+        sleep(Duration::from_secs(30)).await;
+        let client = cluster.connect_client().await;
+        assert_eq!(read_text(&client.open("/kept").await.unwrap()).await.unwrap(), "kept");
+        client.remove("/kept").await.unwrap();
         verify_groups(cluster, 1).await;
     });
 }
