@@ -55,7 +55,7 @@ pub fn validate_log_nodes<'a>(
     require!(
         log_count >= voter_count,
         "log_replicas {voter_count} needs as many active nodes with the log role, but the cluster \
-         would have {log_count}"
+         would have {log_count}; add a log node, or use --log-replicas {MIN_VOTER_COUNT}"
     );
     require!(
         compute_min_site_excess(nodes.clone(), MIN_VOTER_COUNT) > 0

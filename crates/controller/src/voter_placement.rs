@@ -23,6 +23,7 @@ use piecelog_proto::{GroupId, NodeId};
 pub use self::growth::{compute_min_group_count, plan_new_group};
 use self::spread::SpreadCost;
 pub use self::spread::compute_min_site_excess;
+pub use self::voter_count::choose_default_voter_count;
 use crate::membership::{Membership, MembershipCommand};
 
 /// Adds the root group and `log_group_count` log groups to `map`.

@@ -281,7 +281,9 @@ def test_fstat_of_a_locked_file_works_without_the_root_group(start_mount, tmp_pa
                 yield str(index)
 
     with ExitStack() as stack:
-        cluster = Cluster(tmp_path / "cluster", "--nodes", "5", "--lease-timeout", "4s")
+        cluster = Cluster(
+            tmp_path / "cluster", "--nodes", "5", "--log-replicas", "3", "--lease-timeout", "4s"
+        )
         members = {}
         stack.callback(cluster.stop)
         wait_until(has_independent_log_group)

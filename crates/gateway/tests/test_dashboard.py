@@ -166,7 +166,7 @@ def test_overview_shows_no_totals_during_an_outage(page, private_cluster, start_
 
 
 def test_overview_states_the_risk_of_coded_groups(page, tmp_path, start_gateway, request):
-    cluster = Cluster(tmp_path / "cluster", "--nodes", "6")
+    cluster = Cluster(tmp_path / "cluster", "--nodes", "6", "--log-replicas", "3")
     request.addfinalizer(cluster.stop)
     gateway = start_gateway(cluster)
     sign_in(page, gateway.url, gateway.token)

@@ -41,6 +41,13 @@ impl Default for ClusterOptions {
 }
 
 impl ClusterOptions {
+    /// Returns the value of `settings.log_replica_count` that suits the nodes best.
+    pub fn choose_default_voter_count(&self) -> usize {
+        let indexes = 0..self.node_count.min(MAX_NODE_COUNT);
+        let nodes = indexes.map(|index| self.describe_placement(index, Path::new("")));
+        ClusterSpec::new(nodes.collect()).choose_default_voter_count()
+    }
+
     pub(crate) fn build_spec(
         &self,
         directory: &Path,
@@ -64,18 +71,25 @@ impl ClusterOptions {
         directory: &Path,
         ports: &mut PortAllocator,
     ) -> Result<NodeConfig> {
-        let name = format!("node-{index}");
-        let data_directory = directory.join("data").join(&name);
-        let mut spec = NodeConfig::new(name, ports.allocate_address()?, data_directory);
+        let mut spec = self.describe_placement(index, directory);
+        spec.address = ports.allocate_address()?;
         spec.metrics_address = Some(ports.allocate_address()?);
-        spec.site = self.sites.iter().cycle().nth(index).cloned();
         if self.use_proxy_addresses {
             spec.listen_address = Some(ports.allocate_address()?);
         }
+        Ok(spec)
+    }
+
+    /// Returns the configuration of a node without its addresses.
+    fn describe_placement(&self, index: usize, directory: &Path) -> NodeConfig {
+        let name = format!("node-{index}");
+        let data_directory = directory.join("data").join(&name);
+        let mut spec = NodeConfig::new(name, "", data_directory);
+        spec.site = self.sites.iter().cycle().nth(index).cloned();
         if let Some(log_node_count) = self.log_node_count {
             spec.roles =
                 NodeRoles { log: index < log_node_count, storage: index >= log_node_count };
         }
-        Ok(spec)
+        spec
     }
 }

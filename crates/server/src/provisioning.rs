@@ -1,6 +1,8 @@
 //! Generates the credentials and configurations of a new cluster, without any I/O.
 
-use piecelog_controller::validation::{validate_log_nodes, validate_role_counts};
+use piecelog_controller::validation::{
+    validate_log_nodes, validate_role_counts, validate_settings,
+};
 use piecelog_proto::{ClusterId, Result, require};
 use piecelog_root_service::token::sign_token;
 use piecelog_rpc::TokenClaims;
@@ -26,6 +28,12 @@ impl ClusterSpec {
     pub fn new(nodes: Vec<NodeConfig>) -> Self {
         Self { nodes, settings: InitialSettings::default(), uses_tls: true }
     }
+
+    /// Returns the value of `log_replicas` that suits the nodes best.
+    pub fn choose_default_voter_count(&self) -> usize {
+        let nodes = Vec::from_iter(self.nodes.iter().map(NodeConfig::describe_node));
+        piecelog_controller::voter_placement::choose_default_voter_count(&nodes)
+    }
 }
 
 #[derive(Clone, Debug)]
@@ -44,6 +52,7 @@ pub fn generate_cluster_configs(
     spec: ClusterSpec,
 ) -> Result<ClusterConfigs> {
     validate_nodes(&spec.nodes)?;
+    validate_settings(&spec.settings.to_cluster_settings())?;
     let nodes = Vec::from_iter(spec.nodes.iter().map(NodeConfig::describe_node));
     validate_log_nodes(nodes.iter(), spec.settings.log_replicas)?;
     let authority = spec.uses_tls.then(CertificateAuthority::generate).transpose()?;

@@ -88,11 +88,9 @@ impl UpCommand {
     fn open_or_create_cluster(&self, directory: &Path) -> Result<LocalCluster> {
         let binary = std::env::current_exe()?;
         if !LocalCluster::exists(directory) {
-            return LocalCluster::create(
-                &binary,
-                directory,
-                &self.apply(ClusterOptions::default()),
-            );
+            let mut defaults = self.apply(ClusterOptions::default());
+            defaults.settings.log_replica_count = defaults.choose_default_voter_count();
+            return LocalCluster::create(&binary, directory, &self.apply(defaults));
         }
         let cluster = LocalCluster::open(&binary, directory)?;
         if self.apply(cluster.options().clone()) != *cluster.options() {

@@ -72,7 +72,9 @@ impl InitCommand {
     fn create_cluster(&self) -> Result<()> {
         let mut spec = ClusterSpec::new(self.nodes.clone());
         spec.uses_tls = !self.no_tls;
-        spec.settings = self.settings.apply(ClusterSettings::default()).into();
+        let log_replica_count = spec.choose_default_voter_count();
+        let defaults = ClusterSettings { log_replica_count, ..ClusterSettings::default() };
+        spec.settings = self.settings.apply(defaults).into();
         if let Some(log_group_count) = self.log_group_count {
             spec.settings.log_group_count = log_group_count;
         }

@@ -53,7 +53,7 @@ pub struct SettingsArguments {
     /// Time without a write after which data is sealed into large extents (30m in a new cluster)
     #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
     seal_after: Option<Duration>,
-    /// Voters of each Raft group: 3 survive the loss of one log node, and 5 that of two (3 in a new cluster)
+    /// Voters of each Raft group: 3 survive the loss of one log node, and 5 that of two (5 in a new cluster with five failure domains of log nodes, else 3)
     #[arg(long, value_name = "3|5")]
     log_replicas: Option<usize>,
 }

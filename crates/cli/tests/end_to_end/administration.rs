@@ -46,6 +46,34 @@ fn initialized_cluster_runs_grows_and_shrinks() {
 }
 
 #[test]
+fn init_chooses_five_voters_given_five_domains() {
+    let temporary = TempDir::new().unwrap();
+    let cli = Cli::without_cluster();
+    let build_command_line = |name: &str, domains: &str, options: &str| {
+        let nodes = domains.chars().zip(1..).map(|(domain, port)| {
+            format!("--node 127.0.0.1:{port},name=node-{port},domain={domain}")
+        });
+        let directory = temporary.path().join(name);
+        format!("init {options}--dir {} {}", directory.display(), Vec::from_iter(nodes).join(" "))
+    };
+    for (name, domains, options, expected) in [
+        ("five", "abcde", "", 5),
+        ("four", "abcdd", "", 3),
+        ("lowered", "abcde", "--log-replicas 3 ", 3),
+        ("raised", "abcdd", "--log-replicas 5 ", 5),
+    ] {
+        cli.run(&build_command_line(name, domains, options));
+        let text = std::fs::read_to_string(temporary.path().join(name).join("nodes/node-1.toml"));
+        assert!(text.unwrap().contains(&format!("log_replicas = {expected}")), "{name}");
+    }
+    for (options, expected) in
+        [("--log-replicas 4 ", "must be 3 or 5"), ("--log-replicas 5 ", "would have 4")]
+    {
+        cli.assert_failure(&build_command_line("refused", "abcd", options), 1, expected);
+    }
+}
+
+#[test]
 fn new_cluster_flag_forms_a_cluster_and_is_refused_afterwards() {
     let temporary = TempDir::new().unwrap();
     let directory = temporary.path().display();

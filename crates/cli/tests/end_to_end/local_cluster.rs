@@ -44,6 +44,21 @@ fn read_node_fields(directory: &Path, key: &str) -> Vec<Value> {
 }
 
 #[test]
+fn five_nodes_get_five_voters_and_the_settings_change_that() {
+    let home = DataHome::new();
+    let run = |command_line| {
+        let mut command = Cli::without_cluster().build_command(command_line);
+        command.env_remove("PIECELOG_CONFIG").env("XDG_DATA_HOME", home.0.path());
+        command.assert()
+    };
+    run("cluster up --nodes 5").success();
+    run("settings").success().stdout(contains("log replicas:        5"));
+    run("node drain --no-wait node-4").failure().stderr(contains("--log-replicas 3"));
+    run("settings --log-replicas 3").success();
+    run("node drain node-4").success();
+}
+
+#[test]
 fn default_cluster_needs_no_options_and_keeps_its_data() {
     let home = DataHome::new();
     let run = |command_line| {

@@ -70,6 +70,18 @@ fn the_number_of_voters_changes_in_both_directions() {
 }
 
 #[test]
+fn the_default_is_five_voters_given_five_domains_and_no_site_with_a_majority() {
+    for (sites, expected) in [("aaaaaa", 3), ("aabt", 3), ("aabbt", 5), ("aaaabbbbt", 5)] {
+        let nodes = Vec::from_iter(create_membership(sites, 3).map.nodes.values().cloned());
+        assert_eq!(choose_default_voter_count(&nodes), expected, "{sites}");
+    }
+    let mut nodes = Vec::from_iter((1..=5).map(|id| create_node_info(id, 5)));
+    assert_eq!(choose_default_voter_count(&nodes), 5);
+    nodes.iter_mut().zip("aaabc".chars()).for_each(|(info, site)| info.site = Some(site.into()));
+    assert_eq!(choose_default_voter_count(&nodes), 3);
+}
+
+#[test]
 fn shrinking_drops_lost_voters_that_have_no_substitute() {
     let mut membership = create_membership("aaaaa", 5);
     [1, 2]

@@ -4,9 +4,11 @@ use std::cmp::Reverse;
 
 use itertools::Itertools;
 use piecelog_proto::NodeId;
+use piecelog_proto::cluster::{MAX_VOTER_COUNT, MIN_VOTER_COUNT, NodeInfo};
 
 use super::Placement;
 use crate::membership::MembershipCommand;
+use crate::validation::validate_log_nodes;
 
 impl Placement<'_> {
     /// All groups shrink at once, because that copies no data. It supersedes a pending change,
@@ -48,4 +50,13 @@ impl Placement<'_> {
             Some(MembershipCommand::BeginVoterChange { group, voters })
         })
     }
+}
+
+/// Returns the setting for a new cluster of `nodes`: five if each voter can have a failure domain of
+/// its own, unless that would give one site a majority.
+pub fn choose_default_voter_count(nodes: &[NodeInfo]) -> usize {
+    let domains = nodes.iter().filter(|info| info.roles.log).map(NodeInfo::get_domain);
+    let has_five = domains.unique().count() >= MAX_VOTER_COUNT
+        && validate_log_nodes(nodes.iter(), MAX_VOTER_COUNT).is_ok();
+    if has_five { MAX_VOTER_COUNT } else { MIN_VOTER_COUNT }
 }
