@@ -63,6 +63,7 @@ Each entry has a problem, the options with their numbers, and the choice.
 - [A full cluster keeps space for repair](decisions/repair-reserve.md)
 - [Keeping the tags of a replaced file](decisions/replaced-files.md)
 - [Replicas prove their history and their state](decisions/replica-comparison.md)
+- [Five voters, and voters across sites](decisions/five-voters.md)
 - [Restart rules for Raft replicas](decisions/restart-rules.md)
 - [Sealing](decisions/sealing.md)
 - [Deterministic simulation](decisions/simulation.md)
