@@ -16,6 +16,13 @@ groups:
             {{ with $labels.group }}Raft group {{ . }} has no leader.
             {{- else }}All replicas of a Raft group are down.{{ end }} Run `piecelog status`.
 
+      - alert: PiecelogSiteLost
+        expr: max(piecelog_cluster_down_sites) > 0 or max(piecelog_cluster_incomplete_sites) > 0
+        for: 15s
+        labels: { severity: critical }
+        annotations:
+          summary: A site is down or lacks data, so the loss of another is not survived. Run `piecelog status`.
+
       - alert: PiecelogNodeDown
         expr: up{job="piecelog"} == 0 or max(piecelog_cluster_down_nodes) > 0
         for: 1m

@@ -9,7 +9,8 @@ use std::time::Duration;
 use futures::StreamExt;
 use piecelog_client::Client;
 use piecelog_proto::cluster::{
-    ClusterMap, NodeInfo, RedundancyScheme, StorageGroup, StorageMembership, compute_majority,
+    ClusterMap, MemberSet, NodeInfo, RedundancyScheme, StorageGroup, StorageMembership,
+    compute_majority,
 };
 use piecelog_proto::disks::LogDiskFault;
 use piecelog_proto::log::LogGroupStatus;
@@ -21,6 +22,7 @@ use crate::NodeStatus;
 use crate::failure_risks::list_risks;
 use crate::operations::locate_node;
 use crate::problems::list_problems;
+use crate::site_status::{SiteReport, SiteStatus};
 
 pub(crate) const MAX_CONCURRENT_NODES: usize = 256;
 /// Members that disagree about their leader are queried again after each of these delays.
@@ -62,6 +64,8 @@ pub struct ClusterStatus {
     pub seal_backlog_bytes: u64,
     /// The time until the first index is full, at its recent growth. `None` if no index grows.
     pub index_full_seconds: Option<u64>,
+    /// Ordered by name. It is empty if no node has a site.
+    pub sites: Vec<SiteStatus>,
     /// Ordered by name.
     pub nodes: Vec<NodeStatus>,
     /// The root group, followed by the log groups.
@@ -119,6 +123,44 @@ pub struct StorageGroupStatus {
     pub is_changing: bool,
     /// Whether the group has lost several members or a disk, and its pieces are not all verified.
     pub may_lack_pieces: bool,
+    #[serde(skip)]
+    pub(crate) margins: Margins,
+}
+
+/// How far a storage group is from refusing uploads and reads.
+#[derive(Clone, Debug)]
+pub(crate) struct Margins {
+    pub(crate) has_quorum: bool,
+    /// The available members without each of which the others would be no quorum.
+    pub(crate) critical_members: Vec<String>,
+    /// The least number of further failures that make a fully redundant piece unreadable.
+    pub(crate) fatal_failure_count: usize,
+}
+
+impl Margins {
+    pub(crate) fn new(
+        group: &StorageGroup,
+        accepts_uploads: impl Fn(NodeId) -> bool,
+        is_up: impl Fn(NodeId) -> bool,
+        get_name: impl Fn(NodeId) -> String,
+    ) -> Self {
+        let (rule, available) =
+            (group.current.get_quorum_rule(), group.current.select(accepts_uploads));
+        let members = group.current.members.iter().enumerate();
+        let critical_members = members.filter(|&(index, _)| {
+            available.contains(index) && !rule.is_quorum(available & !MemberSet::from_index(index))
+        });
+        let count_fatal_failures = |membership: &StorageMembership| {
+            let rule = membership.get_quorum_rule();
+            rule.count_fatal_losses(membership.select(&is_up) & rule.get_counted_members())
+        };
+        Self {
+            has_quorum: rule.is_quorum(available),
+            critical_members: critical_members.map(|(_, &member)| get_name(member)).collect(),
+            fatal_failure_count: (group.previous.iter().map(count_fatal_failures))
+                .fold(count_fatal_failures(&group.current), usize::min),
+        }
+    }
 }
 
 /// Queries every node, which also brings the client's cluster map up to date.
@@ -208,7 +250,8 @@ impl ClusterStatus {
         let storage_groups = map.storage_groups.iter();
         let storage_groups: Vec<_> =
             storage_groups.map(|(&id, group)| StorageGroupStatus::new(id, group, &nodes)).collect();
-        let problems = list_problems(&map.settings, &nodes, &raft_groups, &storage_groups);
+        let SiteReport { sites, mut problems, risks: site_risks } = SiteReport::new(map, &nodes);
+        problems.extend(list_problems(&map.settings, &nodes, &raft_groups, &storage_groups));
         // Clients upload to any group with a quorum, and a replicated one accepts every piece.
         let is_available = raft_groups
             .iter()
@@ -222,7 +265,8 @@ impl ClusterStatus {
                 (true, true) => Health::Healthy,
             },
             problems,
-            risks: list_risks(&nodes, &raft_groups, &storage_groups),
+            risks: [site_risks, list_risks(&nodes, &raft_groups, &storage_groups)].concat(),
+            sites,
             map_version: map.version,
             format_version: map.format_version,
             space: SpaceStatus::new(&nodes, &raft_groups, &storage_groups),
@@ -282,17 +326,17 @@ impl SpaceStatus {
         let reporting_nodes = nodes.iter().filter(|node| node.storage.is_some());
         let names = BTreeSet::from_iter(reporting_nodes.map(|node| &node.name));
         // `byte_count` covers only the members that answered.
-        let estimate_unique_bytes = |scheme: RedundancyScheme, byte_count: u64| {
-            let groups = storage_groups.iter().filter(|group| group.scheme == scheme);
-            let data_count = groups.clone().count() * usize::from(scheme.data_count);
+        let estimate_unique_bytes = |is_coded: bool, byte_count: u64| {
+            let groups = storage_groups.iter().filter(|group| group.scheme.is_coded() == is_coded);
+            let data_count: usize =
+                groups.clone().map(|group| usize::from(group.scheme.data_count)).sum();
             let members = groups.flat_map(|group| &group.members);
             let member_count = members.filter(|name| names.contains(name)).count();
             let product = u128::from(byte_count) * data_count as u128;
             product.checked_div(member_count as u128).unwrap_or_default() as u64
         };
-        let unique_bytes =
-            estimate_unique_bytes(RedundancyScheme::REPLICATED, stored_bytes - shard_bytes)
-                + estimate_unique_bytes(RedundancyScheme::CODED, shard_bytes);
+        let unique_bytes = estimate_unique_bytes(false, stored_bytes - shard_bytes)
+            + estimate_unique_bytes(true, shard_bytes);
         Self {
             retained_bytes,
             awaiting_reclamation_bytes: retained_bytes
@@ -348,8 +392,16 @@ impl StorageGroupStatus {
         let count_readable = |membership: &StorageMembership| {
             nodes.iter().filter(|node| node.is_up && membership.members.contains(&node.id)).count()
         };
+        let find_node = |id| nodes.iter().find(|node| node.id == id);
+        let margins = Margins::new(
+            group,
+            |id| find_node(id).is_some_and(NodeStatus::accepts_uploads),
+            |id| find_node(id).is_some_and(|node| node.is_up),
+            |id| find_node(id).map(|node| node.name.clone()).unwrap_or_default(),
+        );
         Self {
             id,
+            margins,
             scheme: group.scheme,
             epoch: group.current.epoch,
             members: members.clone().map(|node| node.name.clone()).collect(),
@@ -365,11 +417,11 @@ impl StorageGroupStatus {
     }
 
     pub fn is_available(&self) -> bool {
-        self.available_member_count >= self.scheme.quorum_count()
+        self.margins.has_quorum
     }
 
     /// Returns whether the members that answered suffice to read every fully redundant piece.
     fn is_readable(&self) -> bool {
-        self.readable_member_count >= self.scheme.data_count.into()
+        self.margins.fatal_failure_count > 0
     }
 }

@@ -34,14 +34,8 @@ pub(crate) fn list_risks(
 
 /// Returns whether every group that accepts uploads would stop without the available node `name`.
 fn is_needed_for_writes(name: &String, groups: &[StorageGroupStatus]) -> bool {
-    let has_quorum =
-        |group: &&StorageGroupStatus| group.available_member_count >= group.scheme.quorum_count();
-    let mut writable = groups.iter().filter(has_quorum).peekable();
-    writable.peek().is_some()
-        && writable.all(|group| {
-            group.available_member_count == group.scheme.quorum_count()
-                && group.members.contains(name)
-        })
+    let mut writable = groups.iter().filter(|group| group.is_available()).peekable();
+    writable.peek().is_some() && writable.all(|group| group.margins.critical_members.contains(name))
 }
 
 fn add_raft_risks(risks: &mut Vec<String>, groups: &[RaftGroupStatus]) {
@@ -76,10 +70,9 @@ fn list_storage_risks(scheme: RedundancyScheme, groups: &[StorageGroupStatus]) -
 
 /// Returns the start of a sentence that ends with the groups to which it applies.
 fn describe_consequence(group: &StorageGroupStatus) -> Option<&'static str> {
-    let quorum_count = group.scheme.quorum_count();
-    let stops_writes = group.available_member_count == quorum_count;
-    let ends_redundancy = group.readable_member_count == quorum_count;
-    Some(match group.readable_member_count.cmp(&group.scheme.data_count.into()) {
+    let stops_writes = group.is_available() && !group.margins.critical_members.is_empty();
+    let ends_redundancy = group.margins.fatal_failure_count == 2;
+    Some(match group.margins.fatal_failure_count.cmp(&1) {
         Ordering::Less => "Until a node returns, data may be unreadable in",
         Ordering::Equal => {
             "One more failure can make data unreadable, and lose it if no failed disk returns, in"
@@ -95,9 +88,11 @@ fn describe_consequence(group: &StorageGroupStatus) -> Option<&'static str> {
 
 #[cfg(test)]
 mod tests {
-    use piecelog_proto::{Epoch, StorageGroupId};
+    use piecelog_proto::cluster::StorageGroup;
+    use piecelog_proto::{Epoch, NodeId, StorageGroupId};
 
     use super::*;
+    use crate::cluster_status::Margins;
 
     const CODED: RedundancyScheme = RedundancyScheme::CODED;
     const REPLICATED: RedundancyScheme = RedundancyScheme::REPLICATED;
@@ -106,7 +101,15 @@ mod tests {
         scheme: RedundancyScheme,
         [available, readable]: [usize; 2],
     ) -> StorageGroupStatus {
+        let members = (0..scheme.member_count() as u64).map(NodeId).collect();
+        let margins = Margins::new(
+            &StorageGroup::new(scheme, Epoch(1), members),
+            |node| node.0 < available as u64,
+            |node| node.0 < readable as u64,
+            |node| node.0.to_string(),
+        );
         StorageGroupStatus {
+            margins,
             id: StorageGroupId(1),
             scheme,
             epoch: Epoch(1),

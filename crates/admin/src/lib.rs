@@ -15,6 +15,7 @@ mod pins;
 mod problems;
 mod raft_files;
 mod recovery;
+mod site_status;
 mod versions;
 
 pub use audit::{AuditReport, collect_audit_records};
@@ -38,4 +39,5 @@ pub use path_status::{
 pub use pins::{PinStatus, list_pins, release_holds, release_pins};
 pub use raft_files::{RaftFileReport, verify_raft_files};
 pub use recovery::{Recovery, rebuild_groups, recover_groups};
+pub use site_status::{SiteState, SiteStatus};
 pub use versions::{TagSummary, VersionEvent, list_directory_tag_summaries, list_tag_summaries};

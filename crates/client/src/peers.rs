@@ -46,6 +46,8 @@ impl Health {
 
 #[derive(Default)]
 pub(crate) struct PeerTable {
+    /// The site whose nodes the client prefers for reads.
+    pub(crate) own_site: Option<String>,
     /// `Slow` or `Failed`, from the outcomes of requests.
     requests: EvidenceTable,
     /// `Connecting` or `Silent`. The connections of a merely overloaded node are silent too.
@@ -80,6 +82,10 @@ impl EvidenceTable {
 }
 
 impl PeerTable {
+    pub(crate) fn new(own_site: Option<String>) -> Self {
+        Self { own_site, ..Self::default() }
+    }
+
     pub(crate) fn get_health(&self, map: &ClusterMap, node: NodeId) -> Health {
         self.get_confirmed_health(map, node).max(self.connections.get_health(node))
     }

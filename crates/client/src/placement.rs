@@ -5,7 +5,9 @@
 //! their share. The replicated ones are subsets of the coded ones where possible, and then need no
 //! connections of their own. Each upload goes to the less loaded of two preferred groups.
 
-use piecelog_proto::cluster::{ClusterMap, NodeState, SpacePressure, StorageGroup};
+use piecelog_proto::cluster::{
+    ClusterMap, NodeState, RedundancyScheme, SpacePressure, StorageGroup,
+};
 use piecelog_proto::{NodeId, StorageGroupId};
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
@@ -90,17 +92,16 @@ impl Placement {
         filter: GroupFilter<'_>,
     ) -> Option<StorageGroupId> {
         self.update_rankings(map);
-        let count_unusable_members = |id: &StorageGroupId| {
-            count_members(&map.storage_groups[id], |node| {
+        let find_unusable_members = |id: &StorageGroupId| {
+            Shortfall::new(&map.storage_groups[id], |node| {
                 filter.excluded_nodes.contains(&node)
                     || peers.get_confirmed_health(map, node).is_unavailable()
             })
         };
         let is_usable = |id| {
-            let group = &map.storage_groups[&id];
-            let spare_count = group.scheme.member_count() - group.scheme.quorum_count();
-            let max_count = if group.pressure == SpacePressure::Full { 0 } else { spare_count };
-            count_unusable_members(&id) <= max_count
+            let Shortfall { lacks_quorum, member_count } = find_unusable_members(&id);
+            !lacks_quorum
+                && (member_count == 0 || map.storage_groups[&id].pressure != SpacePressure::Full)
         };
         let coded = filter.allow_coding.then(|| self.choose_in_scheme(map, peers, filter, true));
         let coded = coded.flatten();
@@ -108,7 +109,7 @@ impl Placement {
             return coded;
         }
         let replicated = self.choose_in_scheme(map, peers, filter, false);
-        coded.into_iter().chain(replicated).min_by_key(count_unusable_members)
+        coded.into_iter().chain(replicated).min_by_key(find_unusable_members)
     }
 
     /// Returns the members of the preferred and reserve groups.
@@ -144,22 +145,17 @@ impl Placement {
             if is_coded { &self.coded } else { &self.replicated };
         let is_excluded = |node| filter.excluded_nodes.contains(&node);
         let is_avoided = |node| is_excluded(node) || peers.get_health(map, node).is_suspected();
-        let count_avoided_members = |id| count_members(&map.storage_groups[id], is_avoided);
-        let count_spare_members = |id| {
-            let scheme = map.storage_groups[id].scheme;
-            scheme.member_count() - scheme.quorum_count()
-        };
+        let find_avoided_members = |id| Shortfall::new(&map.storage_groups[id], is_avoided);
         let mut candidates: SmallVec<[_; 4]> =
-            groups[..*preferred_count].iter().map(|id| (count_avoided_members(id), id)).collect();
-        let &(min_avoided_count, best_group) = candidates.iter().min()?;
-        if min_avoided_count > count_spare_members(best_group) {
+            groups[..*preferred_count].iter().map(|id| (find_avoided_members(id), id)).collect();
+        let &(min_shortfall, _) = candidates.iter().min()?;
+        if min_shortfall.lacks_quorum {
             let group_count = if filter.allow_any_group { groups.len() } else { *bounded_count };
-            let eligible_groups = groups[..group_count].iter().filter(|id| {
-                count_members(&map.storage_groups[id], is_excluded) <= count_spare_members(id)
-            });
-            return eligible_groups.min_by_key(|id| count_avoided_members(id)).copied();
+            let eligible_groups = (groups[..group_count].iter())
+                .filter(|id| !Shortfall::new(&map.storage_groups[id], is_excluded).lacks_quorum);
+            return eligible_groups.min_by_key(|id| find_avoided_members(id)).copied();
         }
-        candidates.retain(|(avoided_count, _)| *avoided_count == min_avoided_count);
+        candidates.retain(|(shortfall, _)| *shortfall == min_shortfall);
         candidates.truncate(1 + (self.uploaded_bytes / RAMP_BYTES_PER_GROUP) as usize);
         // Drawing with replacement lets a slow group be sampled again, so that it can recover.
         let choices = [*candidates.choose(&mut self.rng)?.1, *candidates.choose(&mut self.rng)?.1];
@@ -204,25 +200,33 @@ impl Placement {
             supersets.iter().position(|id| members.iter().all(|node| contains(id, node)))
         };
         let seed = compute_rank(self.seed, self.get_period());
-        let mut keys: Vec<_> = (map.storage_groups.iter())
-            .filter(|(_, group)| {
-                group.scheme.is_coded() == is_coded && map.accepts_new_pieces(group)
-            })
-            .map(|(&id, group)| {
-                let inactive_count = count_members(group, |node| !is_active(node));
+        let mut keys: Vec<_> = (map.list_upload_groups())
+            .filter(|(_, group)| group.scheme.is_coded() == is_coded)
+            .map(|(id, group)| {
+                let Shortfall { lacks_quorum, member_count } =
+                    Shortfall::new(group, |node| !is_active(node));
+                // Without mirrors, the number of inactive members alone determines the quorum.
+                let lacks_mirror = lacks_quorum && group.scheme.is_mirrored;
                 let superset_index = find_superset(&group.current.members).unwrap_or(usize::MAX);
                 let full_count = usize::from(group.pressure == SpacePressure::Full);
                 // Of exponential variates, each is the least with a probability proportional to its rate.
                 let uniform = compute_rank(seed, id.0.into()) as f64 / u64::MAX as f64;
                 let rank = (uniform.ln().abs() / group.get_weight()).to_bits();
-                ((inactive_count + full_count, group.pressure), superset_index, rank, id)
+                (
+                    (lacks_mirror, member_count + full_count, group.pressure),
+                    superset_index,
+                    rank,
+                    id,
+                )
             })
             .collect();
         keys.sort_unstable();
         let Some(healthiest) = keys.chunk_by(|left, right| left.0 == right.0).next() else {
             return Ranking::default();
         };
-        let slot_count = map.storage_groups[&healthiest[0].3].scheme.member_count();
+        // A client needs several groups to avoid slow nodes, so no group counts for more than six slots.
+        let slot_count = (map.storage_groups[&healthiest[0].3].scheme.member_count())
+            .min(RedundancyScheme::CODED.member_count());
         let preferred_count = healthiest.len().min(PREFERRED_SLOT_COUNT.div_ceil(slot_count));
         Ranking {
             preferred_count,
@@ -237,8 +241,20 @@ pub(crate) fn compute_rank(seed: u64, key: u64) -> u64 {
     SmallRng::seed_from_u64(seed ^ key).next_u64()
 }
 
-fn count_members(group: &StorageGroup, predicate: impl Fn(NodeId) -> bool) -> usize {
-    group.current.members.iter().filter(|&&node| predicate(node)).count()
+/// What a group lacks without some of its counted members. The least is the best.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Shortfall {
+    lacks_quorum: bool,
+    member_count: usize,
+}
+
+impl Shortfall {
+    fn new(group: &StorageGroup, is_missing: impl Fn(NodeId) -> bool) -> Self {
+        let rule = group.current.get_quorum_rule();
+        let missing = group.current.select(is_missing) & rule.get_counted_members();
+        let lacks_quorum = !missing.is_empty() && !rule.is_quorum(!missing);
+        Self { lacks_quorum, member_count: missing.len() }
+    }
 }
 
 #[cfg(test)]

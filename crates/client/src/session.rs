@@ -47,7 +47,7 @@ impl Session {
             delegations: DelegationTable::default(),
             hedge_policy: Mutex::new(HedgePolicy::new(options.min_hedge_delay)),
             placement: Mutex::new(Placement::new(environment.create_rng())),
-            peers: Mutex::default(),
+            peers: Mutex::new(PeerTable::new(router.pool().get_access().site.clone())),
             upload_window: UploadWindow::new(),
             observed_versions: Mutex::default(),
             result_count: Mutex::default(),

@@ -5,6 +5,8 @@
 pub mod example_maps;
 pub mod log_loads;
 pub mod membership;
+pub mod site_layout;
+pub mod site_monitor;
 pub mod storage_commands;
 pub mod storage_placement;
 pub mod validation;

@@ -212,6 +212,15 @@ impl Membership {
         if name_owner != self.find_name_owner(&info.name) {
             return Err(RpcError::Refused(format!("the owner of name {:?} changed", info.name)));
         }
+        let sites = self.map.list_storage_sites();
+        if info.roles.storage && info.site.is_none() && sites.len() > 1 {
+            let name = &info.name;
+            let error = format_error!(
+                InvalidArgument,
+                "storage node {name:?} needs a site, such as one of {sites:?}"
+            );
+            return Err(error.into());
+        }
         let predecessor = name_owner.filter(|&owner| owner != node);
         if let Some(other) = predecessor.map(|owner| &self.map.nodes[&owner])
             && other.is_up

@@ -3,7 +3,9 @@
 //! An epoch is the version of the map in which it began. One number therefore tells a restarted
 //! node which epochs began after its restart, in all of its groups.
 
-use piecelog_proto::cluster::{ClusterMap, RedundancyScheme, StorageGroup, StorageMembership};
+use piecelog_proto::cluster::{
+    ClusterMap, Mirroring, RedundancyScheme, StorageGroup, StorageMembership,
+};
 use piecelog_proto::repair::StorageCommand;
 use piecelog_proto::{Epoch, NodeId, StorageGroupId};
 
@@ -29,25 +31,68 @@ fn apply_command(map: &mut ClusterMap, command: &StorageCommand, new_epoch: Epoc
             create_group(map, storage_group, group)?;
         }
         StorageCommand::CreateCodedGroup { storage_group, scheme, ref members, ref subsets } => {
-            require(map.format_version >= 2 && members.len() == scheme.member_count())?;
+            require(map.format_version >= 2 && scheme == RedundancyScheme::CODED)?;
+            require(members.len() == scheme.member_count())?;
             let group = StorageGroup::new(scheme, new_epoch, members.clone());
             create_group(map, storage_group, StorageGroup { subsets: subsets.clone(), ..group })?;
         }
         StorageCommand::ConvertToReplicated { storage_group, epoch, members } => {
             members.iter().try_for_each(|&member| require_active(map, member))?;
+            let scheme = RedundancyScheme::REPLICATED;
+            change_scheme(
+                find_group(map, storage_group, epoch)?,
+                scheme,
+                new_epoch,
+                members.into(),
+            );
+        }
+        StorageCommand::CreateMirroredGroup { storage_group, scheme, ref members } => {
+            require_countable_members(map, scheme, members)?;
+            create_group(
+                map,
+                storage_group,
+                StorageGroup::new(scheme, new_epoch, members.clone()),
+            )?;
+        }
+        StorageCommand::ChangeMirrors { storage_group, epoch, scheme, ref members } => {
+            require_countable_members(map, scheme, members)?;
             let group = find_group(map, storage_group, epoch)?;
-            (group.scheme, group.subsets) = (RedundancyScheme::REPLICATED, Vec::new());
-            begin_epoch(group, new_epoch, members.into());
+            let get_code = |scheme: RedundancyScheme| (scheme.data_count, scheme.parity_count);
+            require(!scheme.is_coded() || get_code(scheme) == get_code(group.scheme))?;
+            change_scheme(group, scheme, new_epoch, members.clone());
+        }
+        StorageCommand::ExcludeSite { ref site } => {
+            require(map.excluded_site.is_none() && !map.is_only_complete_site(site))?;
+            let groups = map.storage_groups.iter();
+            let mirrors = Vec::from_iter(
+                groups
+                    .filter_map(|(&id, group)| Some((id, map.find_mirror(&group.current, site)?))),
+            );
+            require(!mirrors.is_empty())?;
+            for (id, mirror) in mirrors {
+                set_excluded_mirror(map.storage_groups.get_mut(&id)?, new_epoch, Some(mirror));
+            }
+            map.excluded_site = Some(site.clone());
+        }
+        StorageCommand::ReadmitSite { ref site } => {
+            map.excluded_site.take_if(|excluded| excluded == site)?;
+            let groups = map.storage_groups.values_mut();
+            for group in groups.filter(|group| group.current.get_excluded_mirror().is_some()) {
+                set_excluded_mirror(group, new_epoch, None);
+            }
         }
         StorageCommand::ReplaceMember { storage_group, epoch, old_member, new_member } => {
             require_active(map, new_member)?;
             let stores_several_slots = map.format_version >= 4;
             let group = find_group(map, storage_group, epoch)?;
             let mut members = group.current.members.clone();
-            let slot = members.iter().position(|&member| member == old_member)?;
+            let index = group.current.find_index(old_member)?;
             require(!members.contains(&new_member))?;
-            require(stores_several_slots || may_take_slot(group, new_member, slot))?;
-            members[slot] = new_member;
+            require(
+                stores_several_slots
+                    || may_take_slot(group, new_member, group.find_slot(old_member)?),
+            )?;
+            members[index] = new_member;
             begin_epoch(group, new_epoch, members);
             end_substitution(map, storage_group);
         }
@@ -70,11 +115,11 @@ fn apply_command(map: &mut ClusterMap, command: &StorageCommand, new_epoch: Epoc
             let (holders, previous) = (group.list_holders(), std::mem::take(&mut group.previous));
             if map.format_version >= 4 {
                 record_former_members(map, storage_group, holders);
-                // An acknowledged piece is sure to survive the loss of only one member (I1).
-                let has_lost_several = |membership: &StorageMembership| {
-                    membership.members.iter().filter(|&&node| map.is_node_lost(node)).count() > 1
+                let may_have_lost_pieces = |membership: &StorageMembership| {
+                    let lost_members = membership.select(|node| map.is_node_lost(node));
+                    !membership.get_quorum_rule().tolerates_loss(lost_members)
                 };
-                if previous.iter().any(has_lost_several) {
+                if previous.iter().any(may_have_lost_pieces) {
                     find_group(map, storage_group, epoch)?.unverified_loss = Some(new_epoch);
                 }
             }
@@ -143,6 +188,19 @@ fn create_group(map: &mut ClusterMap, id: StorageGroupId, group: StorageGroup) -
     Some(())
 }
 
+/// Requires an active node outside the excluded site for each member of `scheme`.
+fn require_countable_members(
+    map: &ClusterMap,
+    scheme: RedundancyScheme,
+    members: &[NodeId],
+) -> Option<()> {
+    require(scheme.is_supported() && members.len() == scheme.member_count())?;
+    members.iter().try_for_each(|&member| {
+        require_active(map, member)?;
+        require(!map.is_node_excluded(member))
+    })
+}
+
 fn require_unused_id(map: &ClusterMap, id: StorageGroupId) -> Option<()> {
     require(!map.storage_groups.contains_key(&id) && !map.split_groups.contains_key(&id))
 }
@@ -165,11 +223,38 @@ fn find_group(map: &mut ClusterMap, id: StorageGroupId, epoch: Epoch) -> Option<
     map.storage_groups.get_mut(&id).filter(|group| group.current.epoch == epoch)
 }
 
-/// Of several epochs with the same members, `previous` keeps only the oldest, because the listings
-/// that cover it also cover the later ones. Repeated restarts thus do not grow the map.
+/// Begins an epoch with the scheme and the excluded mirror of the current one.
 pub fn begin_epoch(group: &mut StorageGroup, epoch: Epoch, members: Vec<NodeId>) {
-    let ended = std::mem::replace(&mut group.current, StorageMembership { epoch, members });
-    if group.previous.iter().all(|membership| membership.members != ended.members) {
+    set_membership(group, StorageMembership { epoch, members, mirroring: group.current.mirroring });
+}
+
+/// Begins an epoch of `scheme` in which every member counts.
+pub fn change_scheme(
+    group: &mut StorageGroup,
+    scheme: RedundancyScheme,
+    epoch: Epoch,
+    members: Vec<NodeId>,
+) {
+    (group.scheme, group.subsets) = (scheme, Vec::new());
+    set_membership(group, StorageMembership::new(scheme, epoch, members));
+}
+
+/// Begins an epoch with the current members. `group` must be mirrored.
+pub fn set_excluded_mirror(group: &mut StorageGroup, epoch: Epoch, excluded_mirror: Option<u8>) {
+    let mirroring = group.current.mirroring.expect("the group is mirrored");
+    let mirroring = Some(Mirroring { excluded_mirror, ..mirroring });
+    set_membership(group, StorageMembership { epoch, mirroring, ..group.current.clone() });
+}
+
+/// Of several epochs with the same members and quorums, `previous` keeps only the oldest, because the
+/// listings that cover it also cover the later ones. Repeated restarts thus do not grow the map.
+fn set_membership(group: &mut StorageGroup, membership: StorageMembership) {
+    let ended = std::mem::replace(&mut group.current, membership);
+    if !group
+        .previous
+        .iter()
+        .any(|old| old.members == ended.members && old.mirroring == ended.mirroring)
+    {
         group.previous.push(ended);
     }
 }
@@ -198,7 +283,7 @@ mod tests {
     #[test]
     fn a_complete_change_records_a_lost_member_and_the_node_that_has_taken_its_name() {
         let mut map = create_cluster(5, 5);
-        let StorageMembership { epoch, members } = map.storage_groups[&GROUP].current.clone();
+        let StorageMembership { epoch, members, .. } = map.storage_groups[&GROUP].current.clone();
         let others = Vec::from_iter(map.nodes.keys().copied().filter(|id| !members.contains(id)));
         let (storage_group, old_member, new_member) = (GROUP, members[0], others[0]);
         get_node(&mut map, old_member.0).state = NodeState::Lost;
@@ -217,7 +302,7 @@ mod tests {
     #[test]
     fn commands_for_a_superseded_epoch_have_no_effect() {
         let mut map = create_cluster(4, 4);
-        let StorageMembership { epoch, members } = map.storage_groups[&GROUP].current.clone();
+        let StorageMembership { epoch, members, .. } = map.storage_groups[&GROUP].current.clone();
         let new_member = *map.nodes.keys().find(|node| !members.contains(node)).unwrap();
         apply_storage_commands(&mut map, &[StorageCommand::Rejoin { node: members[0] }]);
         let expected = map.clone();

@@ -4,12 +4,13 @@
 //! priority, it replaces members that must leave, creates groups, and gives each node a share of
 //! the groups in proportion to its capacity. Members of a group are in different failure domains if
 //! the cluster has enough domains. A replicated group that is a subset of a coded one follows its
-//! members. Finally, the plan [balances](balance) the stored bytes, which no optional move may upset.
+//! members. With two storage sites, all groups have [mirrors](mirrors) instead. Finally, the plan [balances](balance) the stored bytes, which no optional move may upset.
 
 mod balance;
 mod candidates;
 mod creation;
 mod domains;
+mod mirrors;
 mod pressure;
 mod slot_averages;
 mod slot_deficits;
@@ -28,6 +29,7 @@ use tokio::time::Instant;
 use self::balance::Balancer;
 use self::candidates::{Candidate, Candidates, list_active_nodes};
 use self::domains::Domains;
+use self::mirrors::plan_mirrors;
 use self::pressure::plan_pressure_commands;
 use self::slot_averages::SlotAverages;
 use self::slot_deficits::SlotDeficits;
@@ -64,28 +66,37 @@ pub fn plan_storage_commands(
     // A split group has a lower ID than its halves, so no ID is reused.
     let next_group_id = map.storage_groups.keys().last().map_or(0, |id| id.0 + 1);
     let mut plan = Plan { commands: BTreeMap::new(), space: Space::new(map, usage), next_group_id };
-    let pressure_commands = [RedundancyScheme::CODED, RedundancyScheme::REPLICATED]
-        .map(|scheme| plan_pressure_commands(map, &plan.space, scheme));
+    let schemes = BTreeSet::from_iter(map.storage_groups.values().map(|group| group.scheme));
+    let pressure_commands = Vec::from_iter(
+        schemes.into_iter().rev().map(|scheme| plan_pressure_commands(map, &plan.space, scheme)),
+    );
 
-    let can_code = can_place_scheme(map, &domains, RedundancyScheme::CODED);
+    plan_mirrors(map, &domains, expired_nodes, &mut plan);
+    // A new cluster whose sites are too small for mirrors must not remain without groups.
+    let has_groups = !map.storage_groups.is_empty() || !plan.commands.is_empty();
+    let needs_mirrors = has_groups && map.list_storage_sites().len() == 2;
+    let can_code = can_place_code(map, &domains);
     if can_code {
         let mut coded =
             Planner::new(map, &domains, RedundancyScheme::CODED, expired_nodes, &mut plan);
         coded.replace_leaving_members();
-        coded.create_coded_groups();
+        if !needs_mirrors {
+            coded.create_coded_groups();
+        }
         coded.rebalance_groups();
     }
-    let mut map = map.clone();
-    apply_storage_commands(&mut map, &Vec::from_iter(plan.commands.values().cloned()));
+    let map = plan.apply_commands(map);
     let mut replicated =
         Planner::new(&map, &domains, RedundancyScheme::REPLICATED, expired_nodes, &mut plan);
     replicated.replace_leaving_members();
     replicated.substitute_absent_members();
-    if !can_code {
+    if !can_code && !needs_mirrors {
         replicated.convert_coded_groups();
     }
     replicated.follow_coded_groups();
-    replicated.create_replicated_groups();
+    if !needs_mirrors {
+        replicated.create_replicated_groups();
+    }
     replicated.rebalance_groups();
 
     if !plan.space.is_settling() {
@@ -105,6 +116,21 @@ struct Plan<'a> {
 }
 
 impl Plan<'_> {
+    /// Returns a copy of `map` with the effects of the commands so far.
+    fn apply_commands(&self, map: &ClusterMap) -> ClusterMap {
+        let mut map = map.clone();
+        apply_storage_commands(&mut map, &Vec::from_iter(self.commands.values().cloned()));
+        map
+    }
+
+    /// Returns whether each node has space for its `added_bytes`.
+    fn has_space(&self, added_bytes: &BTreeMap<NodeId, f64>) -> bool {
+        added_bytes.iter().all(|(node, &byte_count)| {
+            let space = self.space.nodes.get(node);
+            space.is_some_and(|space| byte_count <= space.get_assignable_bytes().max(0.0))
+        })
+    }
+
     fn allocate_group_id(&mut self) -> StorageGroupId {
         self.next_group_id += 1;
         StorageGroupId(self.next_group_id - 1)
@@ -148,10 +174,9 @@ pub fn is_active_storage_node(info: &NodeInfo) -> bool {
     info.roles.storage && info.state == NodeState::Active
 }
 
-/// Returns whether the active nodes can fill the slots so that the loss of a domain loses no data.
-fn can_place_scheme(map: &ClusterMap, domains: &Domains, scheme: RedundancyScheme) -> bool {
-    let sizes = domains.list_sizes(list_active_nodes(map));
-    sizes.map(|size| size.min(scheme.parity_count.into())).sum::<usize>() >= scheme.member_count()
+/// Returns whether the active nodes suffice for coded groups without mirrors.
+fn can_place_code(map: &ClusterMap, domains: &Domains) -> bool {
+    domains.can_fill_slots(RedundancyScheme::CODED, list_active_nodes(map))
 }
 
 /// Returns whether `map` has coded groups that cannot remain without `drained_nodes`.
@@ -160,8 +185,11 @@ pub fn would_convert_groups(map: &ClusterMap, drained_nodes: &BTreeSet<NodeId>) 
     for node in drained_nodes {
         map.nodes.entry(*node).and_modify(|info| info.state = NodeState::DRAINING);
     }
-    map.storage_groups.values().any(|group| group.scheme.is_coded())
-        && !can_place_scheme(&map, &Domains::new(&map), RedundancyScheme::CODED)
+    let domains = Domains::new(&map);
+    let schemes = BTreeSet::from_iter(map.storage_groups.values().map(|group| group.scheme));
+    schemes.into_iter().any(|scheme| {
+        scheme.is_coded() && !mirrors::select_scheme(&map, &domains, scheme).is_coded()
+    })
 }
 
 /// Plans the groups of one scheme.
@@ -184,7 +212,10 @@ impl<'a, 'b> Planner<'a, 'b> {
         plan: &'a mut Plan<'b>,
     ) -> Self {
         let candidates = Candidates::new(map, domains, &plan.space, scheme, expired_nodes);
-        let groups = map.storage_groups.values().filter(|group| map.accepts_new_pieces(group));
+        let has_sites = map.list_storage_sites().len() > 1;
+        let groups = map.storage_groups.values().filter(|group| {
+            map.accepts_new_pieces(group) && (!has_sites || map.spans_sites(group))
+        });
         let target_members = groups
             .flat_map(|group| {
                 group.subsets.iter().copied().zip(group.current.members.chunks(REPLICA_COUNT))
@@ -218,7 +249,7 @@ impl<'a, 'b> Planner<'a, 'b> {
     fn convert_coded_groups(&mut self) {
         let (mut conversions, mut added_bytes) = (Vec::new(), BTreeMap::<_, f64>::new());
         for (&id, group) in &self.map.storage_groups {
-            if group.scheme.is_coded()
+            if group.scheme == RedundancyScheme::CODED
                 && let Some(members) = self.choose_triple(&[], usize::MAX)
             {
                 self.add_memberships(&members);
@@ -232,10 +263,7 @@ impl<'a, 'b> Planner<'a, 'b> {
                 conversions.push((id, group.current.epoch, members));
             }
         }
-        let has_space = added_bytes.iter().all(|(node, &byte_count)| {
-            let space = self.plan.space.nodes.get(node);
-            space.is_some_and(|space| byte_count <= space.get_assignable_bytes().max(0.0))
-        });
+        let has_space = self.plan.has_space(&added_bytes);
         for (storage_group, epoch, members) in conversions {
             if has_space {
                 let command = StorageCommand::ConvertToReplicated { storage_group, epoch, members };
@@ -330,8 +358,7 @@ impl<'a, 'b> Planner<'a, 'b> {
     ) -> Option<NodeId> {
         let (candidates, space) = (&self.candidates, &self.plan.space);
         let mut others = group.current.members.clone();
-        let slot = group.find_slot(old_member).expect("the old member has a slot");
-        others.remove(slot);
+        others.retain(|&member| member != old_member);
         let targets = self.target_members.get(&id).copied().unwrap_or_default();
         // The target members, and then the nodes that have fewer than `group_limit` groups.
         let list_nodes = |group_limit| {
@@ -378,5 +405,7 @@ mod balance_tests;
 mod coded_tests;
 #[cfg(test)]
 mod full_cluster_tests;
+#[cfg(test)]
+mod site_tests;
 #[cfg(test)]
 pub mod tests;

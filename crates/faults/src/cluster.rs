@@ -181,7 +181,8 @@ impl Cluster {
             let status = self.get_status();
             let is_redundant = status.health != Health::Unavailable
                 && status.is_fully_redundant()
-                && status.nodes.iter().all(|node| node.is_up);
+                && status.nodes.iter().all(|node| node.is_up)
+                && status.sites.iter().all(|site| site.is_loss_survivable);
             ensure!(is_redundant, "the status is {}", serde_json::to_string(&status)?);
             Ok(())
         })

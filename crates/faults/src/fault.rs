@@ -1,5 +1,6 @@
 //! The faults. Each one is injected, held for a while, and undone.
 
+mod sites;
 mod voters;
 
 use std::collections::BTreeSet;
@@ -72,11 +73,39 @@ pub enum Fault {
     FailTwoVoters,
     /// Change to three voters and back, each time while a node is killed. It needs --log-replicas 5
     ChangeVoterCount,
+    /// SIGKILL all nodes of a site. Like the following faults, it needs --sites
+    KillSite,
+    /// Separate a site and some of the clients from all others
+    CutOffSite,
+    /// Block what one site sends to another, while the third reaches both
+    BlockSiteLink,
+    /// Block what a site receives for 300 ms, and then kill another
+    KillSiteAfterLag,
+    /// Kill a site, restart it, and kill another before the first has caught up
+    AlternateSites,
+    /// SIGKILL all nodes at once; one site returns later than the others
+    KillAllSites,
+    /// Kill all nodes of a site, and restart them with empty disks
+    WipeSite,
 }
 
 impl Fault {
     pub fn needs_five_voters(self) -> bool {
         matches!(self, Self::FailTwoVoters | Self::ChangeVoterCount)
+    }
+
+    pub fn needs_sites(self) -> bool {
+        use Fault::*;
+        matches!(
+            self,
+            KillSite
+                | CutOffSite
+                | BlockSiteLink
+                | KillSiteAfterLag
+                | AlternateSites
+                | KillAllSites
+                | WipeSite
+        )
     }
 
     pub fn needs_small_disks(self) -> bool {
@@ -88,6 +117,10 @@ impl fmt::Display for Fault {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.pad(self.to_possible_value().expect("no fault is hidden").get_name())
     }
+}
+
+fn is_among(peer: Peer, indexes: &[usize]) -> bool {
+    matches!(peer, Peer::Node(index) if indexes.contains(&index))
 }
 
 /// One occurrence of a fault.
@@ -111,7 +144,7 @@ impl Injection<'_> {
             Fault::Stop => self.stop_node(index),
             Fault::Pause => self.pause_node(index),
             Fault::Slow => self.slow_node(node),
-            Fault::CutOff => return self.cut_off_node(node).map(Some),
+            Fault::CutOff => return self.cut_off_nodes(&[index]).map(Some),
             Fault::BlockInbound => self.block_links(|_, recipient| recipient == node),
             Fault::BlockOutbound => self.block_links(|sender, _| sender == node),
             Fault::CutLink => {
@@ -122,7 +155,7 @@ impl Injection<'_> {
             }
             Fault::ResetConnections => self.reset_connections(),
             Fault::PauseClient => self.pause_recorder(),
-            Fault::KillAll => self.kill_all_nodes(),
+            Fault::KillAll => self.kill_all_nodes(&[index]),
             Fault::Wipe => self.replace_disk(false, false),
             Fault::WipeTwo => self.wipe_two_nodes(),
             Fault::RollBack => self.replace_disk(true, false),
@@ -134,6 +167,13 @@ impl Injection<'_> {
             Fault::FillAllDisks => self.fill_disks(0..self.targets.len()),
             Fault::FailTwoVoters => self.fail_two_voters(),
             Fault::ChangeVoterCount => self.change_voter_count(),
+            Fault::KillSite => self.kill_site(false),
+            Fault::CutOffSite => return self.cut_off_nodes(&self.list_sites()?[0]).map(Some),
+            Fault::BlockSiteLink => self.block_site_link(),
+            Fault::KillSiteAfterLag => self.kill_site_after_lag(),
+            Fault::AlternateSites => self.alternate_sites(),
+            Fault::KillAllSites => self.kill_all_nodes(&self.list_sites()?[0]),
+            Fault::WipeSite => self.kill_site(true),
         }?;
         Ok(None)
     }
@@ -176,11 +216,29 @@ impl Injection<'_> {
         change_node("activate")
     }
 
-    fn kill_all_nodes(&mut self) -> anyhow::Result<()> {
+    fn kill_all_nodes(&mut self, late_indexes: &[usize]) -> anyhow::Result<()> {
         self.cluster.nodes.kill()?;
-        self.targets[1..].iter().try_for_each(|&index| self.cluster.start_node(index))?;
+        let mut indexes = self.targets.clone();
+        indexes.retain(|index| !late_indexes.contains(index));
+        self.start_nodes(&indexes)?;
         self.hold_fault()?;
-        self.cluster.start_node(self.targets[0])
+        self.start_nodes(late_indexes)
+    }
+
+    fn kill_nodes(&mut self, indexes: &[usize]) -> anyhow::Result<()> {
+        indexes.iter().try_for_each(|&index| self.cluster.nodes.kill_node(index))
+    }
+
+    fn start_nodes(&mut self, indexes: &[usize]) -> anyhow::Result<()> {
+        indexes.iter().try_for_each(|&index| self.cluster.start_node(index))
+    }
+
+    fn wipe_disks(&self, indexes: &[usize]) -> anyhow::Result<()> {
+        indexes.iter().try_for_each(|&index| {
+            let directory = self.cluster.get_data_directory(index)?;
+            std::fs::remove_dir_all(&directory)?;
+            Ok(std::fs::create_dir(&directory)?)
+        })
     }
 
     fn pause_node(&self, index: usize) -> anyhow::Result<()> {
@@ -244,9 +302,9 @@ impl Injection<'_> {
         self.hold_fault().map(|()| self.heal_links())
     }
 
-    fn cut_off_node(&self, node: Peer) -> anyhow::Result<Range<u64>> {
+    fn cut_off_nodes(&self, indexes: &[usize]) -> anyhow::Result<Range<u64>> {
         let recorder = self.recorder.map(|(index, _)| Peer::Recorder(index));
-        let is_minority = |peer| peer == node || Some(peer) == recorder;
+        let is_minority = |peer| is_among(peer, indexes) || Some(peer) == recorder;
         self.start_blocking(|sender, recipient| is_minority(sender) != is_minority(recipient));
         let start_us = get_unix_us();
         self.hold_fault()?;
@@ -310,15 +368,11 @@ impl Injection<'_> {
             _ => false,
         });
         sleep(CATCH_UP_DURATION);
-        indexes.iter().try_for_each(|&index| self.cluster.nodes.kill_node(index))?;
+        self.kill_nodes(&indexes)?;
         self.heal_links();
         self.hold_fault()?;
-        indexes.into_iter().try_for_each(|index| {
-            let directory = self.cluster.get_data_directory(index)?;
-            std::fs::remove_dir_all(&directory)?;
-            std::fs::create_dir(&directory)?;
-            self.cluster.start_node(index)
-        })
+        self.wipe_disks(&indexes)?;
+        self.start_nodes(&indexes)
     }
 
     fn damage_disk(&mut self, index: usize) -> anyhow::Result<()> {

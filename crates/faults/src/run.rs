@@ -54,6 +54,9 @@ pub struct RunArguments {
     /// Give this many nodes only the log role, and the others only the storage role
     #[arg(long)]
     log_nodes: Option<usize>,
+    /// Sites that the nodes take in turn. Two halls: --nodes 9 --log-nodes 3 --sites a,b,c,a,b,a,b,a,b
+    #[arg(long, value_delimiter = ',')]
+    sites: Vec<String>,
     /// Writes per second of the benchmark
     #[arg(long, default_value_t = 1000)]
     rate: u32,
@@ -143,6 +146,7 @@ pub fn run_faults(arguments: &RunArguments) -> anyhow::Result<CheckReport> {
     let options = ClusterOptions {
         node_count: arguments.nodes,
         log_node_count: arguments.log_nodes,
+        sites: arguments.sites.clone(),
         ..Default::default()
     };
     arguments.cluster.run_with_cluster(options, |cluster| {
@@ -183,6 +187,7 @@ fn inject_faults(
         faults.retain(|&fault| can_drain || fault != Fault::Drain);
         let has_five_voters = voter_count == MAX_VOTER_COUNT && arguments.log_nodes.is_some();
         faults.retain(|fault| has_five_voters || !fault.needs_five_voters());
+        faults.retain(|fault| !arguments.sites.is_empty() || !fault.needs_sites());
         let has_spare_nodes =
             arguments.log_nodes.is_some_and(|count| arguments.nodes >= count + REPLICA_COUNT + 2);
         faults.retain(|&fault| has_spare_nodes || fault != Fault::WipeTwo);

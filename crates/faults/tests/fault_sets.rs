@@ -38,3 +38,9 @@ fn promises_hold_when_two_of_five_voters_fail() {
     let options = ["--nodes=8", "--log-nodes=5", "--log-replicas=5"];
     run_faults_with_options("fail-two-voters,change-voter-count", &options);
 }
+
+#[test]
+fn promises_hold_when_sites_fail() {
+    let options = ["--nodes=9", "--log-nodes=3", "--sites=a,b,c,a,b,a,b,a,b"];
+    run_faults_with_options("cut-off-site,kill-site-after-lag,alternate-sites", &options);
+}

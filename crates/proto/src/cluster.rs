@@ -4,6 +4,8 @@ mod epoch;
 mod log_groups;
 mod node_state;
 mod packing;
+mod quorum;
+mod sites;
 mod splits;
 mod storage_group;
 mod update;
@@ -21,7 +23,10 @@ pub use self::log_groups::{
     compute_majority,
 };
 pub use self::node_state::{DrainCause, NodeHealth, NodeState};
-pub use self::storage_group::{RedundancyScheme, SpacePressure, StorageGroup, StorageMembership};
+pub use self::quorum::{MemberSet, QuorumRule};
+pub use self::storage_group::{
+    Mirroring, RedundancyScheme, SpacePressure, StorageGroup, StorageMembership,
+};
 pub use self::update::{MapJournal, MapUpdate};
 use crate::{GroupId, MIN_FORMAT_VERSION, NodeId, StorageGroupId};
 
@@ -168,6 +173,9 @@ pub struct ClusterMap {
     pub storage_groups: BTreeMap<StorageGroupId, StorageGroup>,
     /// The two groups that have replaced each split group. Commit records may still name it.
     pub split_groups: BTreeMap<StorageGroupId, [StorageGroupId; 2]>,
+    /// The site without which mirrored groups acknowledge uploads, because it has stopped answering.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub excluded_site: Option<String>,
     /// The IDs of the tokens that every node must refuse.
     pub revoked_tokens: BTreeSet<u64>,
     pub journal: MapJournal,
@@ -189,6 +197,7 @@ impl Default for ClusterMap {
             log_pressures: BTreeMap::new(),
             storage_groups: BTreeMap::new(),
             split_groups: BTreeMap::new(),
+            excluded_site: None,
             revoked_tokens: BTreeSet::new(),
             journal: MapJournal::default(),
         }
@@ -201,7 +210,7 @@ impl ClusterMap {
         self.version > 0 && self.format_version >= format_version
     }
 
-    /// Returns whether clients may upload to `group`. A coded group needs the setting
+    /// Returns whether `group` is fit for uploads, regardless of sites. A coded group needs the setting
     /// [`Redundancy::Auto`], and no two of its members may share a failure domain.
     pub fn accepts_new_pieces(&self, group: &StorageGroup) -> bool {
         let mut domains = BTreeSet::new();

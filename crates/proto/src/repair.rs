@@ -124,6 +124,29 @@ pub enum StorageCommand {
         storage_group: StorageGroupId,
         loss: Epoch,
     },
+    /// Has no effect if a member is in the excluded site.
+    CreateMirroredGroup {
+        storage_group: StorageGroupId,
+        scheme: RedundancyScheme,
+        members: Vec<NodeId>,
+    },
+    /// Begins an epoch with other mirrors, or without any. `scheme` must be replicated, or have the
+    /// code of the group. It has no effect if a member is in the excluded site.
+    ChangeMirrors {
+        storage_group: StorageGroupId,
+        epoch: Epoch,
+        scheme: RedundancyScheme,
+        members: Vec<NodeId>,
+    },
+    /// Begins an epoch in every group with a mirror in `site`, in which that mirror does not count. It
+    /// has no effect if a site is excluded, or if `site` is the only one with complete data.
+    ExcludeSite {
+        site: String,
+    },
+    /// Ends the exclusion of `site`: begins an epoch that counts both mirrors in each affected group.
+    ReadmitSite {
+        site: String,
+    },
 }
 
 /// What the absence of a piece from a node's answer proves.

@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use piecelog_controller::membership::{Membership, MembershipCommand};
+use piecelog_controller::site_monitor::SiteUptimes;
 use piecelog_controller::storage_placement::{SlotSizes, plan_storage_commands};
 use piecelog_controller::voter_placement::{plan_new_group, plan_raft_commands};
 use piecelog_namespace::NamespaceCommand;
@@ -43,6 +44,7 @@ pub(super) struct Controller<'a> {
     planned_inputs: (u64, ExpiredNodes),
     next_plan_time: Instant,
     slot_sizes: SlotSizes,
+    site_uptimes: SiteUptimes,
 }
 
 impl<'a> Controller<'a> {
@@ -67,6 +69,7 @@ impl<'a> Controller<'a> {
             planned_inputs,
             next_plan_time,
             slot_sizes: SlotSizes::default(),
+            site_uptimes: SiteUptimes::default(),
         }
     }
 
@@ -100,11 +103,11 @@ impl<'a> Controller<'a> {
             BTreeSet::from_iter(expired.map(|(node, _)| node))
         };
         let down_nodes = list_expired(idle_times);
-        self.update_placement(ExpiredNodes {
-            log: &down_nodes | &list_expired(self.measure_log_disk_hangs(&map)),
-            storage: &down_nodes | &list_expired(self.measure_disk_failures(&map)),
-        })
-        .await?;
+        let log = &down_nodes | &list_expired(self.measure_log_disk_hangs(&map));
+        let mut storage = &down_nodes | &list_expired(self.measure_disk_failures(&map));
+        self.site_uptimes.advance(&map, TICK);
+        self.site_uptimes.retain_expired(&map, &mut storage, replacement_timeout);
+        self.update_placement(ExpiredNodes { log, storage }).await?;
         let lease_timeout = get_enforced_lease_timeout(&self.service.context, self.replica);
         self.expire_holders(lease_timeout.max(map.settings.lease_timeout)).await
     }

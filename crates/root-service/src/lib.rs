@@ -22,6 +22,7 @@ mod removals;
 mod rename_order;
 mod restricted_queries;
 mod silent_holders;
+mod site_probes;
 mod storage_batches;
 mod tag_leader;
 mod tag_requests;
@@ -174,6 +175,7 @@ impl RootService {
                 announce_leader(&service.context),
                 removals::drop_departed_nodes(&service.context, replica, term),
                 service.form_log_groups(),
+                site_probes::monitor_sites(&service.context, replica, term),
                 losses::verify_losses(&service.context, replica),
                 async {
                     // It fails only if the leadership ends.

@@ -50,6 +50,8 @@ pub struct ClusterAccess {
     /// One or more trusted CA certificates in PEM format, or `None` for a cluster without TLS.
     #[serde(with = "explicit_option")]
     pub ca_certificate: Option<String>,
+    /// The site of the client's machine. The client reads from the nodes of that site if it can.
+    pub site: Option<String>,
 }
 
 /// Stores `None` as the text `none`, so that a missing key cannot turn TLS off.

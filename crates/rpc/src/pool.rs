@@ -333,7 +333,8 @@ mod tests {
     /// The tests use addresses without a port, so no connection is attempted.
     fn create_pool() -> ConnectionPool {
         let (cluster_id, token) = (ClusterId(1), "token".into());
-        let access = ClusterAccess { cluster_id, seeds: Vec::new(), token, ca_certificate: None };
+        let access =
+            ClusterAccess { cluster_id, seeds: Vec::new(), token, ..ClusterAccess::default() };
         let options = PoolOptions { max_connection_count: 64, ..PoolOptions::default() };
         ConnectionPool::new(Environment::from_current_runtime(), &access, options).unwrap()
     }

@@ -95,6 +95,7 @@ async fn start_server(use_tls: bool, options: ServerOptions) -> Fixture {
             seeds: vec![address],
             token: "writer".into(),
             ca_certificate: authority.map(|authority| authority.certificate),
+            site: None,
         },
         held,
         authenticator,

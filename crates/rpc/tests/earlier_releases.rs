@@ -94,7 +94,8 @@ async fn an_earlier_node_is_named_as_the_cause_and_known_to_run() {
         }
     });
     let (cluster_id, seeds) = (ClusterId(7), vec![address.clone()]);
-    let access = ClusterAccess { cluster_id, seeds, token: "node".into(), ca_certificate: None };
+    let access =
+        ClusterAccess { cluster_id, seeds, token: "node".into(), ..ClusterAccess::default() };
     let pool = ConnectionPool::new(environment, &access, Default::default()).unwrap();
     let deadline = Instant::now() + Duration::from_secs(60);
 

@@ -28,5 +28,5 @@ pub use node::{Node, NodeOptions};
 pub use piecelog_root_service::RootOptions;
 pub use piecelog_storage_service::StorageOptions;
 pub use provisioning::{
-    ClusterConfigs, ClusterSpec, generate_cluster_configs, generate_node_config,
+    ClusterConfigs, ClusterSpec, describe_sites, generate_cluster_configs, generate_node_config,
 };

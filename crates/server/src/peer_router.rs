@@ -2,7 +2,7 @@
 
 use piecelog_proto::cluster::Endpoint;
 use piecelog_proto::{NodeId, Result};
-use piecelog_rpc::{ClusterRouter, ConnectionPool, PoolOptions};
+use piecelog_rpc::{ClusterAccess, ClusterRouter, ConnectionPool, PoolOptions};
 use piecelog_runtime::Environment;
 
 use crate::NodeConfig;
@@ -21,6 +21,7 @@ pub(crate) fn create_cluster_router(
         sender: Some(Endpoint { node: Some(node_id), address: config.address.as_str().into() }),
         ..PoolOptions::default()
     };
-    let pool = ConnectionPool::new(environment.clone(), &config.cluster, options)?;
+    let access = ClusterAccess { site: config.site.clone(), ..config.cluster.clone() };
+    let pool = ConnectionPool::new(environment.clone(), &access, options)?;
     Ok(ClusterRouter::new(pool))
 }

@@ -1,5 +1,8 @@
 //! Generates the credentials and configurations of a new cluster, without any I/O.
 
+use std::collections::BTreeMap;
+
+use piecelog_controller::site_layout::SiteLayout;
 use piecelog_controller::validation::{
     validate_log_nodes, validate_role_counts, validate_settings,
 };
@@ -55,12 +58,14 @@ pub fn generate_cluster_configs(
     validate_settings(&spec.settings.to_cluster_settings())?;
     let nodes = Vec::from_iter(spec.nodes.iter().map(NodeConfig::describe_node));
     validate_log_nodes(nodes.iter(), spec.settings.log_replicas)?;
+    describe_sites(&spec.nodes)?.validate(spec.settings.log_replicas)?;
     let authority = spec.uses_tls.then(CertificateAuthority::generate).transpose()?;
     let access = ClusterAccess {
         cluster_id: ClusterId(generate_id(environment)),
         seeds: select_seeds(&spec.nodes),
         token: Secret::generate_token(environment),
         ca_certificate: authority.as_ref().map(|authority| authority.certificate.clone()),
+        site: None,
     };
     let nodes = (spec.nodes.into_iter())
         .map(|node| generate_node_config(node, &access, &spec.settings, authority.as_ref()))
@@ -88,6 +93,11 @@ pub fn generate_node_config(
     Ok(config)
 }
 
+/// Fails if only some of `nodes` have a site.
+pub fn describe_sites(nodes: &[NodeConfig]) -> Result<SiteLayout<'_>> {
+    SiteLayout::new(nodes.iter().map(|node| (node.name.as_str(), node.site.as_deref(), node.roles)))
+}
+
 /// Returns a random ID that is not 0 and that JSON readers represent exactly.
 pub(crate) fn generate_id(environment: &Environment) -> u64 {
     (environment.generate_random() >> (u64::BITS - f64::MANTISSA_DIGITS)).max(1)
@@ -101,13 +111,17 @@ fn validate_nodes(nodes: &[NodeConfig]) -> Result<()> {
     validate_role_counts(nodes.iter().map(|node| node.roles))
 }
 
+/// Each site gets an equal share, so that the first groups span the sites and clients can start
+/// without one of them.
 fn select_seeds(nodes: &[NodeConfig]) -> Vec<String> {
-    let (mut log_count, mut storage_count) = (0, 0);
+    let mut counts = BTreeMap::from_iter(nodes.iter().map(|node| (&node.site, (0, 0))));
+    let max_count = MAX_SEEDS_PER_ROLE.div_ceil(counts.len());
     let seeds = nodes.iter().filter(|node| {
-        log_count += usize::from(node.roles.log);
-        storage_count += usize::from(node.roles.storage);
-        (node.roles.log && log_count <= MAX_SEEDS_PER_ROLE)
-            || (node.roles.storage && storage_count <= MAX_SEEDS_PER_ROLE)
+        let (log_count, storage_count) = counts.entry(&node.site).or_default();
+        *log_count += usize::from(node.roles.log);
+        *storage_count += usize::from(node.roles.storage);
+        (node.roles.log && *log_count <= max_count)
+            || (node.roles.storage && *storage_count <= max_count)
     });
     seeds.map(|node| node.address.clone()).collect()
 }

@@ -204,8 +204,7 @@ impl RedundancyCheck<'_> {
         mut pieces: Vec<PendingPiece>,
     ) -> Vec<PendingPiece> {
         let Some(group) = group else { return pieces };
-        let slots = (0..).map(|slot| group.scheme.is_coded().then_some(slot));
-        let parts = Vec::from_iter(group.current.members.iter().copied().zip(slots));
+        let parts = Vec::from_iter(group.current.list_parts());
         let calls = Vec::from_iter(parts.iter().map(|&part| self.list_valid_parts(part, &pieces)));
         for (indexes, &part) in join_all(calls).await.into_iter().zip(&parts) {
             indexes.into_iter().for_each(|index| pieces[index].valid_parts.push(part));

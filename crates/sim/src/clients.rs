@@ -21,6 +21,8 @@ pub(crate) struct SimulatedClient {
     pub(crate) machine: Machine,
     /// Identifies the machine's current process in the history.
     pub(crate) client_id: Cell<u64>,
+    /// Applies from the next process on.
+    pub(crate) site: Cell<Option<&'static str>>,
 }
 
 impl Clients {
@@ -29,6 +31,7 @@ impl Clients {
         let add_client = |index| SimulatedClient {
             machine: simulation.add_machine(&format!("client-{index}")),
             client_id: Cell::default(),
+            site: Cell::default(),
         };
         Self {
             clients: (0..random.sample_range(2..=4)).map(add_client).collect(),
@@ -59,7 +62,9 @@ impl Clients {
             mean_pause,
             ..self.workload.clone()
         };
-        let (access, recorder) = (self.access.clone(), self.recorder.clone());
+        let access =
+            ClusterAccess { site: client.site.get().map(Into::into), ..self.access.clone() };
+        let recorder = self.recorder.clone();
         let options = generate_client_options(&self.random);
         let environment = client.machine.start_process();
         let task = environment.clone().spawn(async move {

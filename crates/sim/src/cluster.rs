@@ -84,6 +84,16 @@ impl Cluster {
     ) -> Result<Rc<SimulatedNode>> {
         let mut spec = describe_node(self.nodes.borrow().len(), roles);
         spec.data_directories = directories.iter().map(Into::into).collect();
+        self.add_described_node(spec)
+    }
+
+    /// Starts a node with the roles and the site of `other`.
+    pub(crate) fn add_similar_node(&self, other: &SimulatedNode) -> Result<Rc<SimulatedNode>> {
+        let spec = describe_node(self.nodes.borrow().len(), other.config.roles);
+        self.add_described_node(NodeConfig { site: other.site.borrow().clone(), ..spec })
+    }
+
+    fn add_described_node(&self, spec: NodeConfig) -> Result<Rc<SimulatedNode>> {
         let config =
             generate_node_config(spec, &self.choose_node().config.cluster, &self.settings, None)?;
         Ok(self.start_node(config))

@@ -12,6 +12,7 @@ mod log_growth;
 pub(crate) mod recovery;
 mod replica_histories;
 mod sealing;
+pub(crate) mod sites;
 mod small_stores;
 
 use std::rc::Rc;
@@ -109,6 +110,22 @@ pub enum Episode {
     /// Under transient faults, the groups grow to five voters. Another episode follows. Then two voters
     /// fail or lose their disks, while writes and reads must succeed. At last the groups shrink again.
     FiveVoters,
+    /// One site, with its clients, loses power, is paused or is cut off. Writes must resume within 2 s,
+    /// and no group may move. The site returns with its disks or with empty ones. Like the following
+    /// five, this episode has a cluster with sites, and is never chosen at random.
+    SiteLoss,
+    /// The storage nodes of one site receive nothing for a moment, and then another site fails. Every
+    /// acknowledged write must stay readable.
+    LaggingSite,
+    /// The sites fail in turn, each before or after the last one has caught up.
+    AlternatingSites,
+    /// The links between two sites fail in one or both directions, while the third reaches both.
+    SitePartition,
+    /// All sites lose power, perhaps while one is excluded, and one of them returns late.
+    SitePowerLoss,
+    /// The episodes about sites alternate with those about single nodes. The cluster may start without
+    /// sites, and gain them under transient faults.
+    Sites,
 }
 
 impl Episode {
@@ -149,6 +166,12 @@ impl Episode {
             Self::Sealing => script.seal_cold_files().await?,
             Self::SlowRebuild => script.rebuild_slowly().await?,
             Self::FiveVoters => script.run_with_five_voters().await?,
+            Self::SiteLoss => script.lose_site().await?,
+            Self::LaggingSite => script.lose_site_beside_lagging_one().await?,
+            Self::AlternatingSites => script.lose_sites_in_turn().await?,
+            Self::SitePartition => script.partition_sites().await?,
+            Self::SitePowerLoss => script.cut_power_of_all_sites().await?,
+            Self::Sites => script.run_episode_in_sites().await?,
         }
         tracing::info!(episode = ?self, "episode ends");
         Ok(())
@@ -324,7 +347,7 @@ impl Script<'_> {
     async fn replace_node(&self) -> Result<()> {
         let Self { cluster, inspector, victim } = self;
         self.add_transient_faults(async {
-            cluster.add_node(victim.config.roles)?;
+            cluster.add_similar_node(victim)?;
             cluster.wait_random_time().await;
             inspector.change_node(&victim.config.name, NodeChange::Remove).await
         })

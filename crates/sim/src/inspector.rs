@@ -55,9 +55,7 @@ impl Inspector {
     }
 
     pub(crate) async fn check_availability(&self) -> Result<()> {
-        self.probe_count.update(|count| count + 1);
-        let data = self.probe_count.get().to_le_bytes().to_vec();
-        self.probe_file.write(0, data.into()).await.context("the probe write failed")?;
+        self.write_probe().await?;
         self.check_readability().await
     }
 
@@ -150,6 +148,13 @@ impl Inspector {
             self.archive_file.append(data.into()).await.context("the archive write failed")?;
         }
         Ok(())
+    }
+
+    /// Writes to the probe file without reading it.
+    pub(crate) async fn write_probe(&self) -> Result<()> {
+        self.probe_count.update(|count| count + 1);
+        let data = self.probe_count.get().to_le_bytes().to_vec();
+        self.probe_file.write(0, data.into()).await.context("the probe write failed").map(drop)
     }
 
     /// Waits until some data is sealed, and the chunks that this has made dead are released.
@@ -251,6 +256,7 @@ fn check_map(map: &ClusterMap, cluster: &Cluster) -> Result<()> {
         "the nodes are {:?}",
         map.nodes
     );
+    ensure!(map.excluded_site.is_none(), "site {:?} is excluded", map.excluded_site);
     let is_complete = |members: &[NodeId], member_count| {
         members.len() == member_count && members.iter().all(|node| map.nodes.contains_key(node))
     };

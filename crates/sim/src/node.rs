@@ -14,6 +14,8 @@ use piecelog_sim_platform::Machine;
 pub(crate) struct SimulatedNode {
     pub(crate) machine: Machine,
     pub(crate) config: NodeConfig,
+    /// Takes precedence over that of `config`.
+    pub(crate) site: RefCell<Option<String>>,
     options: RefCell<NodeOptions>,
     /// Resolves when the process exits. It is `None` while the node is stopped.
     process: RefCell<Option<Task<NodeError>>>,
@@ -27,6 +29,7 @@ impl SimulatedNode {
     pub(crate) fn new(machine: Machine, config: NodeConfig, options: NodeOptions) -> Self {
         Self {
             machine,
+            site: config.site.clone().into(),
             config,
             options: options.into(),
             process: RefCell::default(),
@@ -48,7 +51,8 @@ impl SimulatedNode {
         let options = self.options.borrow().clone();
         // An operator asks for a formation only at the first start.
         self.options.borrow_mut().is_new_cluster = false;
-        let start = Node::start(environment.clone(), self.config.clone(), options);
+        let config = NodeConfig { site: self.site.borrow().clone(), ..self.config.clone() };
+        let start = Node::start(environment.clone(), config, options);
         let node = self.node.clone();
         self.process.replace(Some(environment.spawn(async move {
             match start.await {

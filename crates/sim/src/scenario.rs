@@ -13,7 +13,7 @@ use piecelog_sim_platform::Simulation;
 
 use crate::Episode;
 use crate::cluster::Cluster;
-use crate::episode::recovery;
+use crate::episode::{recovery, sites};
 use crate::inspector::{CONVERGENCE_TIMEOUT, Inspector};
 use crate::parameters::generate_node_roles;
 
@@ -42,8 +42,10 @@ pub fn run_seed(
             (is_coded || seed % 3 == 2, episode == Some(Episode::Recovery));
         let generate_roles =
             if is_recovery { recovery::generate_roles } else { generate_node_roles };
-        let cluster =
-            Cluster::start(simulation.clone(), |random| generate_roles(random, is_coded))?;
+        let cluster = match episode.filter(|episode| episode.has_sites()) {
+            Some(episode) => sites::start_cluster(simulation.clone(), episode, is_coded)?,
+            None => Cluster::start(simulation.clone(), |random| generate_roles(random, is_coded))?,
+        };
         let report = if is_recovery {
             run_supervised(&cluster, recovery::run_recoveries(&cluster)).await?
         } else {
@@ -118,7 +120,7 @@ async fn run_workload(
 ) -> Result<()> {
     let (random, clients) = (cluster.random(), &cluster.clients);
     let mut random_episodes = Episode::value_variants().to_vec();
-    random_episodes.retain(|&episode| episode != Episode::Recovery);
+    random_episodes.retain(|&episode| episode != Episode::Recovery && !episode.has_sites());
     clients.start_processes();
     for _ in 0..EPISODE_COUNT {
         let episode = episode.unwrap_or_else(|| {

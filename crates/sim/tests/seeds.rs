@@ -76,5 +76,11 @@ define_tests! {
     a_former_member_revives_no_group: Some(Episode::FormerMemberReturns), 4;
     a_voter_without_snapshots_rejoins_beside_a_restored_one: Some(Episode::LostSnapshots), 8;
     sealing_changes_no_version_diff_or_condition: Some(Episode::Sealing), 8;
+    the_loss_of_a_site_stops_writes_for_less_than_two_seconds: Some(Episode::SiteLoss), 6;
+    a_lagging_site_has_every_acknowledged_write: Some(Episode::LaggingSite), 6;
+    the_only_complete_site_is_never_excluded: Some(Episode::AlternatingSites), 4;
+    one_side_of_a_partition_between_sites_continues: Some(Episode::SitePartition), 4;
+    two_sites_resume_after_a_power_loss_of_all: Some(Episode::SitePowerLoss), 4;
+    promises_hold_through_random_episodes_with_sites: Some(Episode::Sites), 6;
     a_forked_voter_is_reported_and_repaired: Some(Episode::ForkedGroups), 8;
 }

@@ -1,8 +1,9 @@
 //! The rules that say when a change of a storage group is complete (I8, I9).
 //!
-//! A piece is acknowledged by one member more than it needs, so all members but one hold enough of
-//! it between them if they have lost nothing: two of three, or five of six. A node that restarted may
-//! have an old disk. Its listing helps only together with those of all other members, because then
+//! A piece is acknowledged by a quorum, so the members outside a loss that its epoch
+//! [tolerates](piecelog_proto::cluster::QuorumRule) hold enough of it between them if they have lost
+//! nothing: two of three, five of six, or one of two mirrors. A node that restarted may
+//! have an old disk. Its listing helps only together with those of all other counted members, because then
 //! no copy or shard can be overlooked. A node that has started without one of its disks has not
 //! listed everything, so it counts as silent for the epochs before that start.
 
@@ -42,35 +43,43 @@ pub fn is_covered<'a>(
     memberships: impl IntoIterator<Item = &'a StorageMembership>,
     get_listing: impl Fn(NodeId) -> Listing,
 ) -> bool {
-    memberships.into_iter().all(|StorageMembership { epoch, members }| {
-        let (mut intact_count, mut silent_count) = (0, 0);
-        for &member in members {
-            match get_listing(member) {
-                Listing::Intact { first_epoch } | Listing::Partial { first_epoch }
-                    if first_epoch <= *epoch =>
-                {
-                    intact_count += 1;
-                }
-                Listing::Pending | Listing::Partial { .. } => silent_count += 1,
-                Listing::Intact { .. } | Listing::Damaged => {}
+    memberships.into_iter().all(|membership| {
+        let is_intact = |member| match get_listing(member) {
+            Listing::Intact { first_epoch } | Listing::Partial { first_epoch } => {
+                first_epoch <= membership.epoch
             }
-        }
-        intact_count + 1 >= members.len() || silent_count == 0
+            Listing::Pending | Listing::Damaged => false,
+        };
+        let may_withhold_parts =
+            |member| matches!(get_listing(member), Listing::Pending | Listing::Partial { .. });
+        let (rule, unreliable) = (membership.get_quorum_rule(), !membership.select(is_intact));
+        let silent = unreliable & membership.select(may_withhold_parts);
+        rule.tolerates_loss(unreliable) || (silent & rule.get_counted_members()).is_empty()
     })
 }
 
-/// Returns the members that must be synchronized before a change completes.
+/// Returns the members that must be synchronized before a change completes: the counted ones.
 ///
-/// A coded slot whose holders are all lost is exempt, because completion drops none of its shards.
-/// A group without a spare node can therefore still complete the change after a restart.
+/// A lost member of a coded group is exempt if the former holders of its slot are lost too, because
+/// completion then drops none of that slot's shards. A group without a spare node can therefore still
+/// complete the change after a restart.
 pub fn list_required_members(
     group: &StorageGroup,
     is_lost: impl Fn(NodeId) -> bool,
 ) -> impl Iterator<Item = NodeId> {
-    let slots = (0..group.current.members.len()).filter(move |&slot| {
-        !group.scheme.is_coded() || !group.list_slot_holders(slot).into_iter().all(&is_lost)
+    let counted = group.current.get_quorum_rule().get_counted_members();
+    let is_exempt = move |member, slot| {
+        let is_member = |node| group.current.list_slot_members(slot).any(|other| other == node);
+        is_lost(member)
+            && group
+                .list_slot_holders(slot)
+                .into_iter()
+                .all(|node| is_lost(node) || is_member(node))
+    };
+    let members = group.current.list_parts().enumerate().filter(move |&(index, (member, part))| {
+        counted.contains(index) && !part.is_some_and(|slot| is_exempt(member, slot))
     });
-    slots.map(|slot| group.current.members[slot])
+    members.map(|(_, (member, _))| member)
 }
 
 /// Returns whether `node` is a member of no epoch of `group` before `first_epoch`. The group then needs

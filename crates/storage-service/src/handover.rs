@@ -103,7 +103,7 @@ impl Handover {
             for (id, pieces) in pieces_by_group {
                 let (group, piece_count) = (&map.storage_groups[&id], pieces.len());
                 let offer = OfferPieces { source: node.id, origin, slot, pieces };
-                let pieces = self.offer_pieces(node, list_recipients(group, slot), offer).await;
+                let pieces = self.offer_pieces(node, &list_recipients(group, slot), offer).await;
                 has_kept_parts |= pieces.len() < piece_count;
                 let parts = pieces.into_iter().map(|piece| PartId { piece, slot });
                 let drop_parts = || node.store.delete_parts(parts);
@@ -146,10 +146,11 @@ impl Handover {
 }
 
 /// Returns the members that must have their part of a piece before its part of `slot` is deleted
-/// elsewhere: the member of that slot in a coded group, and otherwise all.
-fn list_recipients(group: &StorageGroup, slot: Option<u8>) -> &[NodeId] {
-    let (members, slot) = (&group.current.members, slot.filter(|_| group.scheme.is_coded()));
-    slot.and_then(|slot| members.get(slot.into()..=slot.into())).unwrap_or(members)
+/// elsewhere: the members of that slot in a coded group, and otherwise all.
+fn list_recipients(group: &StorageGroup, slot: Option<u8>) -> Vec<NodeId> {
+    let members =
+        Vec::from_iter(slot.into_iter().flat_map(|slot| group.current.list_slot_members(slot)));
+    if members.is_empty() { group.current.members.clone() } else { members }
 }
 
 /// Returns for each piece whether the node is a recipient in its own map, and stores its part. Queues the missing ones.

@@ -219,7 +219,7 @@ impl<'a> PieceRepair<'a> {
 
 #[cfg(test)]
 mod tests {
-    use piecelog_controller::storage_commands::begin_epoch;
+    use piecelog_controller::storage_commands::{begin_epoch, change_scheme};
     use piecelog_proto::Epoch;
     use piecelog_proto::cluster::RedundancyScheme;
 
@@ -329,8 +329,12 @@ mod tests {
     fn a_conversion_keeps_the_shards_that_an_unreadable_one_would_complete() {
         let members = Vec::from_iter((0..6).map(NodeId));
         let mut group = StorageGroup::new(RedundancyScheme::CODED, Epoch(1), members);
-        group.scheme = RedundancyScheme::REPLICATED;
-        begin_epoch(&mut group, Epoch(2), [0, 1, 2].map(NodeId).into());
+        change_scheme(
+            &mut group,
+            RedundancyScheme::REPLICATED,
+            Epoch(2),
+            [0, 1, 2].map(NodeId).into(),
+        );
         let holders = group.list_holders();
         let repair = &mut PieceRepair::new(&group, NodeId(1), Part::Copy, &holders);
         repair

@@ -71,7 +71,7 @@ pub async fn fetch_rebuilt_shards(
     };
     let is_source = |other: &NodeId| *other != node.id && map.is_node_up(*other);
     let decoders = Vec::from_iter(complete_epoch.members.iter().copied().filter(is_source));
-    if decoders.is_empty() || group.list_slot_holders(slot.into()).iter().any(is_source) {
+    if decoders.is_empty() || group.list_slot_holders(slot).iter().any(is_source) {
         return Ok(());
     }
     let queue = Mutex::new(VecDeque::from_iter(pieces.iter().copied()));
@@ -140,7 +140,7 @@ pub async fn serve_rebuilt_shards(
     check_limit("piece count", pieces.len(), MAX_PIECES_PER_READ)?;
     let (map, start_time) = (node.cluster_router.get_map(), Instant::now());
     let group = (map.storage_groups.get(&storage_group))
-        .filter(|group| group.scheme.is_coded() && usize::from(slot) < group.scheme.member_count())
+        .filter(|group| group.scheme.is_coded() && usize::from(slot) < group.scheme.slot_count())
         .ok_or(RpcError::StaleMap)?;
     // Without a shard of its own, the node would fetch as much as the sender.
     let (mut stored_pieces, mut fetched_bytes, mut piece_count) = (Vec::new(), 0, 0);

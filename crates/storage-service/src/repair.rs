@@ -167,7 +167,7 @@ pub async fn recover_shards(
     holders.rotate_left(own_index);
     let target = Part::Shard { slot, data_count: group.scheme.data_count };
     let mut batch = Batch::new(map, node.id, origin, group, target, &holders, pieces);
-    for holder in group.list_slot_holders(slot.into()) {
+    for holder in group.list_slot_holders(slot) {
         batch.pending.values_mut().for_each(|piece| piece.repair.postpone_holder(holder));
     }
     while !batch.pending.is_empty() {

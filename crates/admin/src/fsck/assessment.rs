@@ -1,7 +1,8 @@
 //! Judges a piece by the states of its copies and shards.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 
+use piecelog_proto::cluster::MemberSet;
 use piecelog_proto::repair::CopyStatus;
 
 use super::verifier::PieceCopies;
@@ -9,7 +10,7 @@ use super::verifier::PieceCopies;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Condition {
     Unreadable,
-    /// A part is corrupt, or one more loss could make the piece unreadable.
+    /// A part is corrupt, or the loss of one more node or site could make the piece unreadable.
     Damaged,
     /// The piece survives any one loss, but a slot lacks its part.
     Pending,
@@ -18,16 +19,16 @@ pub enum Condition {
 
 pub fn assess_piece(piece: &PieceCopies) -> Condition {
     let Some(group) = &piece.group else { return Condition::Unreadable };
-    let (mut copy_count, mut slots, mut data_count, mut is_corrupt) =
-        (0, BTreeSet::new(), 1, false);
+    let (mut copy_holders, mut shard_holders, mut is_corrupt) = (Vec::new(), Vec::new(), false);
+    let (mut slots, mut data_count) = (BTreeMap::<_, usize>::new(), 1);
     for &(node, status) in &piece.copies {
         match status {
-            Some(CopyStatus::Valid { .. }) => copy_count += 1,
+            Some(CopyStatus::Valid { .. }) => copy_holders.push(node),
+            // A node replaces a shard of a slot that it does not have, so that does not count.
             Some(CopyStatus::ValidShard(shard)) => {
-                // A node replaces a shard of a slot that it does not have, so that does not count.
-                let (slot, mut memberships) = (usize::from(shard.slot), group.list_memberships());
-                if memberships.any(|membership| membership.members.get(slot) == Some(&node)) {
-                    slots.insert(slot);
+                if group.list_assigned_parts(node).any(|part| part == Some(shard.slot)) {
+                    shard_holders.push(node);
+                    *slots.entry(shard.slot).or_default() += 1;
                     data_count = usize::from(shard.data_count);
                 }
             }
@@ -36,11 +37,22 @@ pub fn assess_piece(piece: &PieceCopies) -> Condition {
         }
     }
     // A group that is being converted has both copies and shards.
-    let fatal_loss_count = copy_count + (slots.len() + 1).saturating_sub(data_count);
+    let mirror_count = 1 + usize::from(group.scheme.is_mirrored);
+    let mut holder_counts =
+        Vec::from_iter(slots.into_values().map(|count| count.min(mirror_count)));
+    holder_counts.sort_unstable();
+    holder_counts.truncate((holder_counts.len() + 1).saturating_sub(data_count));
+    let fatal_loss_count = copy_holders.len() + holder_counts.iter().sum::<usize>();
+    let holders =
+        group.current.select(|node| copy_holders.contains(&node) || shard_holders.contains(&node));
+    // During a change, the new members may lack every piece.
+    let (rule, is_changing) = (group.current.get_quorum_rule(), !group.previous.is_empty());
+    let full_count = rule.count_fatal_losses(!MemberSet::default());
     match fatal_loss_count {
         0 => Condition::Unreadable,
         _ if fatal_loss_count == 1 || is_corrupt => Condition::Damaged,
-        _ if fatal_loss_count <= group.scheme.parity_count.into() => Condition::Pending,
+        _ if !is_changing && !rule.is_quorum(holders) => Condition::Damaged,
+        _ if fatal_loss_count < full_count => Condition::Pending,
         _ => Condition::Complete,
     }
 }
@@ -52,6 +64,24 @@ mod tests {
     use piecelog_proto::{Epoch, NodeId};
 
     use super::*;
+
+    #[test]
+    fn a_mirrored_piece_is_damaged_unless_each_site_has_it() {
+        let members = Vec::from_iter((0..4).map(NodeId));
+        let group = StorageGroup::new(RedundancyScheme::MIRRORED_REPLICATED, Epoch(1), members);
+        for (holders, expected) in [
+            (&[0, 1, 2, 3][..], Condition::Complete),
+            (&[0, 3], Condition::Pending),
+            (&[0, 1], Condition::Damaged),
+        ] {
+            let copies =
+                holders.iter().map(|&node| (NodeId(node), Some(CopyStatus::Valid { length: 1 })));
+            let (copies, group) = (copies.collect(), Some(group.clone().into()));
+            let piece =
+                PieceCopies { piece: Default::default(), group, copies, released: Vec::new() };
+            assert_eq!(assess_piece(&piece), expected);
+        }
+    }
 
     #[test]
     fn only_shards_in_their_slots_count() {

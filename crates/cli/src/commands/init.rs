@@ -11,7 +11,9 @@ use piecelog_launcher::config_files::{
     write_node_config,
 };
 use piecelog_proto::cluster::{ClusterSettings, NodeRoles};
-use piecelog_server::{ClusterSpec, NodeConfig, generate_cluster_configs, generate_node_config};
+use piecelog_server::{
+    ClusterSpec, NodeConfig, describe_sites, generate_cluster_configs, generate_node_config,
+};
 use serde_json::json;
 
 use super::node::directories::parse_directory;
@@ -66,6 +68,9 @@ impl InitCommand {
         }
         if self.add { self.add_nodes() } else { self.create_cluster() }?;
         self.print_result(options);
+        if !self.add {
+            print_message(format_args!("{}", describe_sites(&self.nodes)?.describe_survival()));
+        }
         Ok(())
     }
 
@@ -105,6 +110,9 @@ impl InitCommand {
                 settings,
                 authority.as_ref(),
             )?);
+        }
+        if configs[..existing_count].iter().all(|config| config.site.is_some()) {
+            describe_sites(&configs)?;
         }
         configs[existing_count..].iter().try_for_each(|config| write_node_config(directory, config))
     }

@@ -8,7 +8,7 @@ use anyhow::{Result, ensure};
 use clap::Args;
 use piecelog_admin::{
     ClusterLoad, ClusterStatus, DataUsage, FileUsage, Health, NodeStatus, RaftGroupStatus,
-    collect_cluster_status, collect_data_usage, collect_load,
+    SiteStatus, collect_cluster_status, collect_data_usage, collect_load,
 };
 use piecelog_client::Client;
 use piecelog_proto::GroupId;
@@ -56,6 +56,9 @@ impl StatusCommand {
             format_raft_groups(&status.raft_groups),
             format_totals(&status),
         ];
+        if !status.sites.is_empty() {
+            sections.insert(1, format_sites(&status.sites));
+        }
         if status.nodes.iter().any(|node| !node.is_up) {
             sections.push("The totals and backlogs omit the nodes that are down.".to_owned());
         }
@@ -86,6 +89,15 @@ fn format_summary(status: &ClusterStatus) -> String {
     let problems = status.problems.iter().chain(&status.risks);
     summary.extend(problems.map(|problem| format!("\n- {}", escape_control_characters(problem))));
     summary
+}
+
+fn format_sites(sites: &[SiteStatus]) -> String {
+    let rows = sites.iter().map(|site| {
+        let node_counts = format!("{} of {}", site.up_node_count, site.node_count);
+        let survival = if site.is_loss_survivable { "survived" } else { "not survived" };
+        [site.name.clone(), site.state.to_string(), node_counts, survival.to_owned()]
+    });
+    format_table(["SITE", "STATE", ">NODES UP", "ITS LOSS IS"], rows)
 }
 
 fn format_nodes(nodes: &[NodeStatus]) -> String {

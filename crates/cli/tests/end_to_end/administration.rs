@@ -74,6 +74,20 @@ fn init_chooses_five_voters_given_five_domains() {
 }
 
 #[test]
+fn init_states_which_losses_a_layout_survives_and_refuses_one_without_a_third_site() {
+    let (temporary, cli) = (TempDir::new().unwrap(), Cli::without_cluster());
+    let init = format!("init --dir {}", temporary.path().display());
+    let halls = "--node a1.invalid,site=a --node a2.invalid,site=a --node b1.invalid,site=b --node b2.invalid,site=b";
+    cli.assert_failure(&format!("{init} {halls}"), 1, "at least three sites");
+    cli.assert_failure(&format!("{init} {halls} --node c.invalid,role=log"), 1, "have no site");
+    let mut command =
+        cli.build_command(&format!("{init} {halls} --node c.invalid,site=c,role=log"));
+    let output = command.assert().success().get_output().stderr.clone();
+    assert!(str::from_utf8(&output).unwrap().contains("survives the loss of any one node or site"));
+    cli.assert_failure(&format!("{init} --add --node d.invalid"), 1, "have no site");
+}
+
+#[test]
 fn new_cluster_flag_forms_a_cluster_and_is_refused_afterwards() {
     let temporary = TempDir::new().unwrap();
     let directory = temporary.path().display();

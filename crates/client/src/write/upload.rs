@@ -50,8 +50,10 @@ const MAX_RESEND_DELAY: Duration = Duration::from_secs(1);
 /// by the multiple of the hedge delay.
 const MIN_MEMBER_TIMEOUT: Duration = Duration::from_secs(2);
 const MEMBER_TIMEOUT_FACTOR: u32 = 4;
+/// The interval at which an attempt that waits for one mirror checks whether its site is excluded.
+const EXCLUSION_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
-/// A piece that survives the loss of any one node (I1). It may be committed until this is dropped.
+/// A piece that is durable on a quorum (I1). It may be committed until this is dropped.
 pub(crate) struct DurablePiece {
     pub(crate) description: UploadedPiece,
     _guard: SequenceGuard,
@@ -187,8 +189,9 @@ impl Upload<'_> {
 
     /// Returns the index of the attempt that succeeded, or `None` once all have failed or timed out.
     async fn wait_for_quorum(&mut self, mut timer: HedgeTimer) -> Result<Option<usize>> {
-        let mut timeout =
-            std::pin::pin!(tokio::time::sleep_until(self.deadline.min(timer.due_time)));
+        let mut check_time = timer.start_time + EXCLUSION_CHECK_INTERVAL;
+        let wake_time = self.get_wake_time(timer.due_time, check_time);
+        let mut timeout = std::pin::pin!(tokio::time::sleep_until(wake_time));
         let hedge_delay = timer.due_time - timer.start_time;
         let member_timeout = MIN_MEMBER_TIMEOUT.max(hedge_delay * MEMBER_TIMEOUT_FACTOR);
         let mut has_timely_member = None;
@@ -222,7 +225,7 @@ impl Upload<'_> {
                     }
                     if now >= timer.due_time {
                         let oldest = &self.attempts[0];
-                        if *has_timely_member.get_or_insert(oldest.state.count_durable_slots() > 0)
+                        if *has_timely_member.get_or_insert(!oldest.state.get_durable_slots().is_empty())
                             && now >= oldest.start_time + member_timeout
                         {
                             self.record_pending_members(&self.attempts[..1], Health::Failed);
@@ -231,11 +234,21 @@ impl Upload<'_> {
                         self.handle_slow_attempts();
                         timer.postpone_expiry();
                     }
+                    if now >= check_time {
+                        let map = self.session.router.get_map();
+                        self.attempts.iter_mut().for_each(|attempt| attempt.check_exclusion(&map));
+                        check_time = now + EXCLUSION_CHECK_INTERVAL;
+                    }
                 }
             }
-            let wake_time = self.resend_time.unwrap_or(self.deadline).min(timer.due_time);
-            timeout.as_mut().reset(wake_time.min(self.deadline));
+            timeout.as_mut().reset(self.get_wake_time(timer.due_time, check_time));
         }
+    }
+
+    fn get_wake_time(&self, hedge_time: Instant, exclusion_check_time: Instant) -> Instant {
+        let has_mirrors = self.attempts.iter().any(|attempt| attempt.state.rule.scheme.is_mirrored);
+        let times = self.resend_time.into_iter().chain(has_mirrors.then_some(exclusion_check_time));
+        times.fold(hedge_time.min(self.deadline), Instant::min)
     }
 
     fn abandon_attempts(&mut self) {
@@ -333,18 +346,18 @@ impl Upload<'_> {
         }
         let id = self.choose_group(map, &self.full_nodes, false)?;
         let (group, peers) = (&map.storage_groups[&id], self.session.peers.lock());
-        let usable_members = group.current.members.iter().filter(|&&node| {
+        let usable_members = group.current.select(|node| {
             !excluded_nodes.contains(&node) && !peers.get_health(map, node).is_suspected()
         });
-        (usable_members.count() >= group.scheme.quorum_count()).then_some(id)
+        group.current.get_quorum_rule().is_quorum(usable_members).then_some(id)
     }
 
     /// Cancels the other attempts. An unanswered request of the accepted one is still sent.
     fn accept_attempt(mut self, attempt_index: usize) -> DurablePiece {
         let winner = self.attempts.remove(attempt_index);
         assert!(
-            winner.state.count_durable_slots() > winner.state.scheme.data_count.into(),
-            "an accepted piece survives the loss of any one member (I1)"
+            winner.state.rule.is_quorum(winner.state.get_durable_slots()),
+            "an accepted piece is durable on a quorum (I1)"
         );
         let latency = winner.start_time.elapsed();
         self.session.hedge_policy.lock().record_success(self.get_transfer(), latency);
@@ -355,7 +368,8 @@ impl Upload<'_> {
             self.session.peers.lock().watch_node(node);
         }
         self.attempts.iter_mut().for_each(OpenAttempt::withdraw_requests);
-        let sequence_index = self.find_or_allocate_sequence((winner.group, winner.state.scheme));
+        let sequence_index =
+            self.find_or_allocate_sequence((winner.group, winner.state.rule.scheme));
         let ((storage_group, _), guard) = self.sequences.remove(sequence_index);
         let length = self.data.len() as u32;
         let description = UploadedPiece { sequence: guard.sequence, storage_group, length };

@@ -9,7 +9,7 @@ use piecelog_proto::repair::StorageCommand;
 use piecelog_proto::{NodeId, StorageGroupId};
 
 use super::Plan;
-use super::domains::Domains;
+use super::domains::{Domains, Location};
 use super::space::{NEGLIGIBLE_SHARE, NodeSpace, TOLERANCE};
 use crate::storage_commands::may_take_slot;
 
@@ -36,7 +36,7 @@ enum Purpose {
 struct Rank {
     utilization_bits: u64,
     node: NodeId,
-    domain: Option<usize>,
+    location: Option<Location>,
 }
 
 pub struct Balancer<'a, 'b> {
@@ -135,7 +135,7 @@ impl<'a, 'b> Balancer<'a, 'b> {
             |node: &NodeId| Some(space.nodes.get(node)?.get_available_bytes(id) as u64);
         let may_replace = self.create_target_filter(group, source);
         let target = (group.list_holders().into_iter())
-            .filter(|&node| may_replace(node, self.domains.get_index(node)))
+            .filter(|&node| may_replace(node, self.domains.get_location(node)))
             .filter(|node| compute_available_bytes(node) > compute_available_bytes(&source))
             .max_by_key(compute_available_bytes);
         if let Some(target) = target {
@@ -226,7 +226,7 @@ impl<'a, 'b> Balancer<'a, 'b> {
         let may_replace = self.create_target_filter(group, source);
         (self.ranking.iter())
             .take_while(|rank| f64::from_bits(rank.utilization_bits) < max_utilization)
-            .filter(|rank| may_replace(rank.node, rank.domain))
+            .filter(|rank| may_replace(rank.node, rank.location))
             .map(|rank| rank.node)
             .take(MAX_TARGET_COUNT)
             .collect()
@@ -237,12 +237,12 @@ impl<'a, 'b> Balancer<'a, 'b> {
         &self,
         group: &'g StorageGroup,
         source: NodeId,
-    ) -> impl Fn(NodeId, Option<usize>) -> bool + use<'g> {
+    ) -> impl Fn(NodeId, Option<Location>) -> bool + use<'g> {
         let mut others = group.current.members.clone();
         let slot = group.find_slot(source).expect("the source has a slot");
-        others.remove(slot);
-        let closed_domains = self.domains.list_closed(group.scheme, &others);
-        move |node, domain| !closed_domains.contains(&domain) && may_take_slot(group, node, slot)
+        others.retain(|&member| member != source);
+        let vacancy = self.domains.find_vacancy(group.scheme, &others);
+        move |node, location| vacancy.accepts(location) && may_take_slot(group, node, slot)
     }
 
     /// A balancing move takes neither node far past the mean, so that no data moves twice, and it
@@ -273,6 +273,6 @@ impl<'a, 'b> Balancer<'a, 'b> {
 
     fn get_rank(&self, node: NodeId) -> Rank {
         let utilization_bits = self.plan.space.nodes[&node].get_utilization().to_bits();
-        Rank { utilization_bits, node, domain: self.domains.get_index(node) }
+        Rank { utilization_bits, node, location: self.domains.get_location(node) }
     }
 }

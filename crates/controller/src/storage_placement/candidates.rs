@@ -7,7 +7,7 @@ use piecelog_proto::cluster::{ClusterMap, RedundancyScheme};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
-use super::domains::Domains;
+use super::domains::{Domains, Location};
 use super::is_active_storage_node;
 use super::space::Space;
 
@@ -18,7 +18,7 @@ pub struct Candidate {
     pub group_count: usize,
     tie_breaker: u64,
     pub node: NodeId,
-    domain: Option<usize>,
+    location: Option<Location>,
 }
 
 /// The active storage nodes that are up.
@@ -83,17 +83,17 @@ impl<'a> Candidates<'a> {
         members: &[NodeId],
         group_limit: usize,
     ) -> impl Iterator<Item = NodeId> {
-        let closed_domains = self.domains.list_closed(self.scheme, members);
+        let vacancy = self.domains.find_vacancy(self.scheme, members);
         (self.iter().take_while(move |candidate| candidate.group_count < group_limit))
-            .filter(move |candidate| !closed_domains.contains(&candidate.domain))
+            .filter(move |candidate| vacancy.accepts(candidate.location))
             .map(|candidate| candidate.node)
             .filter(|node| !members.contains(node))
     }
 
     pub fn may_join(&self, members: &[NodeId], node: NodeId) -> bool {
-        let closed_domains = self.domains.list_closed(self.scheme, members);
+        let vacancy = self.domains.find_vacancy(self.scheme, members);
         !members.contains(&node)
-            && self.get(node).is_some_and(|candidate| !closed_domains.contains(&candidate.domain))
+            && self.get(node).is_some_and(|candidate| vacancy.accepts(candidate.location))
     }
 
     /// Returns whether too many of `members` share the failure domain of `member`.
@@ -108,7 +108,7 @@ impl<'a> Candidates<'a> {
             group_count: load.round() as usize,
             tie_breaker: self.rng.random(),
             node,
-            domain: self.domains.get_index(node),
+            location: self.domains.get_location(node),
         };
         if let Some(previous) = self.by_node.insert(node, candidate) {
             self.ranking.remove(&previous);

@@ -19,7 +19,7 @@ const MIN_CODED_GROUPS_PER_NODE: usize = 6;
 /// This many receivers rebuild 30 TB in two hours. More would only enlarge the map.
 const MAX_GROUPS_PER_NODE: usize = 24;
 /// A node with this multiple of its share joins no new group, which protects a small domain.
-const MAX_OVERLOAD_FACTOR: usize = 2;
+pub(super) const MAX_OVERLOAD_FACTOR: usize = 2;
 
 const CODED: RedundancyScheme = RedundancyScheme::CODED;
 const _: () = assert!(CODED.member_count().is_multiple_of(REPLICA_COUNT));
@@ -35,7 +35,7 @@ pub fn count_groups_per_node(scheme: RedundancyScheme, node_count: usize) -> usi
 }
 
 impl Planner<'_, '_> {
-    fn get_groups_per_node(&self) -> usize {
+    pub(super) fn get_groups_per_node(&self) -> usize {
         count_groups_per_node(self.scheme, self.candidates.iter().len())
     }
 
@@ -86,7 +86,7 @@ impl Planner<'_, '_> {
     fn compute_coded_group_count(&self) -> usize {
         let nodes = self.candidates.iter().map(|candidate| candidate.node);
         let group_count = nodes.len() * self.get_groups_per_node() / CODED.member_count();
-        let slot_count: usize = (self.candidates.domains.list_sizes(nodes))
+        let slot_count: usize = (self.candidates.domains.list_sizes(CODED, nodes))
             .map(|size| group_count.min(size * MAX_OVERLOAD_FACTOR * self.get_groups_per_node()))
             .sum();
         let is_enabled = self.map.settings.redundancy == Redundancy::Auto;
@@ -147,11 +147,11 @@ impl Planner<'_, '_> {
     }
 
     /// Counts the successors of a split group as one.
-    fn count_groups(&self) -> usize {
+    pub(super) fn count_groups(&self) -> usize {
         self.list_groups().map(|(_, group)| group.get_weight()).sum::<f64>() as usize
     }
 
-    fn add_group(
+    pub(super) fn add_group(
         &mut self,
         create_command: impl FnOnce(StorageGroupId) -> StorageCommand,
     ) -> StorageGroupId {

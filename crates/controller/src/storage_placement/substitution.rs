@@ -63,7 +63,7 @@ impl Planner<'_, '_> {
         group: &StorageGroup,
     ) -> Option<(NodeId, NodeId)> {
         let (members, space) = (&group.current.members, &self.plan.space);
-        let get_domain = |node| self.candidates.domains.get_index(node);
+        let get_domain = |node| self.candidates.domains.get_index(self.scheme, node);
         let is_only_node = |member| {
             list_active_nodes(self.map)
                 .all(|node| node == member || get_domain(node) != get_domain(member))
@@ -74,7 +74,8 @@ impl Planner<'_, '_> {
             let is_expired = self.expired_nodes.contains(&member);
             match group.absent_member {
                 Some(_) => is_expired || is_leaving(member),
-                None => is_expired && is_only_node(member),
+                // A substitute would put two members into one site, and both could form a quorum.
+                None => is_expired && is_only_node(member) && !self.map.spans_sites(group),
             }
         })?;
         let count_neighbors = |node| {

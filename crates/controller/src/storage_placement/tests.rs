@@ -16,6 +16,22 @@ pub fn create_cluster(node_count: u64, domain_count: u64) -> ClusterMap {
     map
 }
 
+/// Returns a settled cluster whose sites "0", "1" and so on have `node_counts` nodes, numbered from 1.
+pub fn create_sites(node_counts: &[u64]) -> ClusterMap {
+    let mut map = ClusterMap { version: 1, ..ClusterMap::default() };
+    for (site, &node_count) in node_counts.iter().enumerate() {
+        (0..node_count).for_each(|domain| add_site_node(&mut map, site, domain));
+    }
+    settle_map(&mut map, &[]);
+    map
+}
+
+pub fn add_site_node(map: &mut ClusterMap, site: usize, domain: u64) {
+    let number = map.nodes.len() as u64 + 1;
+    add_node(map, number, domain);
+    get_node(map, number).site = Some(site.to_string());
+}
+
 pub fn add_node(map: &mut ClusterMap, number: u64, domain: u64) {
     let info = NodeInfo {
         name: format!("server-{number}.test"),
@@ -34,7 +50,7 @@ pub fn get_node(map: &mut ClusterMap, number: u64) -> &mut NodeInfo {
     map.nodes.get_mut(&NodeId(number)).unwrap()
 }
 
-fn assume_empty_nodes(map: &ClusterMap) -> ClusterUsage {
+pub fn assume_empty_nodes(map: &ClusterMap) -> ClusterUsage {
     let usage = NodeUsage { capacity_bytes: 1, free_bytes: 1, ..NodeUsage::default() };
     map.nodes.keys().map(|&node| (node, usage.clone())).collect()
 }

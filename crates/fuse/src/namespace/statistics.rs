@@ -23,10 +23,8 @@ impl Namespace {
         };
         let (_, space) = cache.insert(entry);
         let map = self.client.router().get_map();
-        let mut groups = map.storage_groups.values();
-        let coded_group =
-            groups.find(|group| group.scheme.is_coded() && map.accepts_new_pieces(group));
-        let scheme = coded_group.map_or(RedundancyScheme::REPLICATED, |group| group.scheme);
+        let schemes = map.list_upload_groups().map(|(_, group)| group.scheme);
+        let scheme = schemes.max().unwrap_or(RedundancyScheme::REPLICATED);
         let count_blocks = |byte_count| {
             byte_count / scheme.member_count() as u64 * u64::from(scheme.data_count)
                 / u64::from(STATFS_BLOCK_BYTES)

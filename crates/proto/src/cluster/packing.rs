@@ -22,7 +22,8 @@ struct PackedMap {
 
 #[derive(Serialize, Deserialize)]
 struct PackedGroup {
-    scheme: RedundancyScheme,
+    /// The fields of a [`RedundancyScheme`], whose own encoding omits a default.
+    scheme: (u8, u8, bool),
     epoch: Epoch,
     member_indexes: Vec<u32>,
     former_member_indexes: Vec<u32>,
@@ -35,8 +36,9 @@ impl PackedGroup {
     /// Returns `None` if the result would lose anything. `nodes` is sorted.
     fn pack(group: &StorageGroup, nodes: &[NodeId]) -> Option<Self> {
         let find_index = |node| Some(nodes.binary_search(node).ok()? as u32);
+        let RedundancyScheme { data_count, parity_count, is_mirrored } = group.scheme;
         let packed = Self {
-            scheme: group.scheme,
+            scheme: (data_count, parity_count, is_mirrored),
             epoch: group.current.epoch,
             member_indexes: group.current.members.iter().map(find_index).collect::<Option<_>>()?,
             former_member_indexes: group
@@ -54,7 +56,9 @@ impl PackedGroup {
     fn unpack(&self, nodes: &[NodeId]) -> Option<StorageGroup> {
         let get_node = |&index: &u32| nodes.get(index as usize).copied();
         let members: Vec<_> = self.member_indexes.iter().map(get_node).collect::<Option<_>>()?;
-        if members.len() != self.scheme.member_count() {
+        let (data_count, parity_count, is_mirrored) = self.scheme;
+        let scheme = RedundancyScheme { data_count, parity_count, is_mirrored };
+        if !scheme.is_supported() || members.len() != scheme.member_count() {
             return None;
         }
         Some(StorageGroup {
@@ -66,7 +70,7 @@ impl PackedGroup {
             subsets: self.subsets.clone(),
             split_depth: self.split_depth,
             pressure: self.pressure,
-            ..StorageGroup::new(self.scheme, self.epoch, members)
+            ..StorageGroup::new(scheme, self.epoch, members)
         })
     }
 }

@@ -119,6 +119,7 @@ impl ClusterMap {
             log_pressures,
             storage_groups,
             split_groups,
+            excluded_site,
             revoked_tokens,
             journal,
         } = source;
@@ -142,6 +143,7 @@ impl ClusterMap {
         self.shrinking_groups.clone_from(shrinking_groups);
         self.forming_group = *forming_group;
         self.log_pressures.clone_from(log_pressures);
+        self.excluded_site.clone_from(excluded_site);
         self.revoked_tokens.clone_from(revoked_tokens);
     }
 }

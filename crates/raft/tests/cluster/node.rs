@@ -67,7 +67,7 @@ pub async fn start_node<S: StateMachine + Default>(
         cluster_id: CLUSTER_ID,
         seeds: Vec::new(),
         token: "node".into(),
-        ca_certificate: None,
+        ..ClusterAccess::default()
     };
     let consensus_loop =
         environment.clone().bind_to_event_loop(environment.get_consensus_loop_index());

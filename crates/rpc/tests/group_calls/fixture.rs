@@ -29,7 +29,7 @@ pub fn create_cluster_router(
     sender: Option<Endpoint>,
 ) -> ClusterRouter {
     let (cluster_id, token) = (ClusterId(1), token.into());
-    let access = ClusterAccess { cluster_id, seeds: Vec::new(), token, ca_certificate: None };
+    let access = ClusterAccess { cluster_id, seeds: Vec::new(), token, ..ClusterAccess::default() };
     let options = PoolOptions { sender, ..PoolOptions::default() };
     ClusterRouter::new(ConnectionPool::new(environment.clone(), &access, options).unwrap())
 }

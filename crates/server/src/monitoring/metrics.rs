@@ -37,6 +37,20 @@ const NODE_GAUGES: &[Metric<NodeReport>] = &[
         let nodes = report.map.nodes.values();
         nodes.filter(|info| !info.is_up && info.state == NodeState::Active).count() as u64
     }),
+    ("cluster_down_sites", "Sites in which no node sends heartbeats", |report| {
+        let up_nodes = report.map.nodes.values().filter(|info| info.is_up);
+        let mut sites = report.map.list_sites();
+        up_nodes.flat_map(|info| &info.site).for_each(|site| _ = sites.remove(site.as_str()));
+        sites.len() as u64
+    }),
+    (
+        "cluster_incomplete_sites",
+        "Sites that are excluded, or still copy what they missed",
+        |report| {
+            let sites = report.map.list_sites().into_iter();
+            sites.filter(|site| report.map.is_site_incomplete(site)).count() as u64
+        },
+    ),
     ("cluster_synchronizing_groups", "Storage groups with an incomplete change", |report| {
         report.map.storage_groups.values().filter(|group| !group.previous.is_empty()).count() as u64
     }),

@@ -154,7 +154,8 @@ impl<S: StateMachine> LeaderDuties<S> {
             let preferred = map.raft_groups.get(&group)?[0];
             let is_usable = map.is_node_up(preferred)
                 && map.nodes[&preferred].state == NodeState::Active
-                && map.may_lead(preferred);
+                && map.may_lead(preferred)
+                && !map.is_node_excluded(preferred);
             (is_usable && preferred != self.context.node_id).then_some(preferred)
         };
         loop {
@@ -172,13 +173,15 @@ impl<S: StateMachine> LeaderDuties<S> {
     /// A log leader that the map lists as down has a quorum, but no link to the root leader. It
     /// would block the creation and deletion of files, and its own replacement.
     ///
-    /// A node that only breaks ties between sites wins an election if it has the longest log.
+    /// A node that only breaks ties between sites wins an election if it has the longest log. One in an
+    /// excluded site may reach its quorum only through that node, and no storage node that counts.
     async fn hand_over_when_unsuitable(&self) {
         let (node, is_root) = (self.context.node_id, self.replica.get_group() == GroupId::ROOT);
         let mut maps = self.context.cluster_router.subscribe_map();
         let is_unsuitable = |map: &Arc<ClusterMap>| {
             (!is_root && !map.is_node_up(node))
                 || (map.nodes.contains_key(&node) && !map.may_lead(node))
+                || map.is_node_excluded(node)
         };
         while maps.wait_for(is_unsuitable).await.is_ok() {
             let _ = timeout(RETRY_DELAY, self.hand_over_leadership(1)).await;
@@ -195,7 +198,11 @@ impl<S: StateMachine> LeaderDuties<S> {
         if targets.len() < min_target_count {
             return;
         }
-        if !map.may_lead(self.context.node_id) || targets.iter().any(|&voter| map.may_lead(voter)) {
+        targets.retain(|&voter| !map.is_node_excluded(voter));
+        let is_selective =
+            !map.may_lead(self.context.node_id) || targets.iter().any(|&voter| map.may_lead(voter));
+        // An excluded site may reach the other only through the node that breaks ties.
+        if is_selective && !map.is_node_excluded(self.context.node_id) {
             targets.retain(|&voter| map.may_lead(voter));
         }
         let mut leadership = self.replica.watch_leadership();

@@ -53,6 +53,7 @@ mod root_partition;
 mod scale;
 mod security;
 mod separate_log_group;
+mod sites;
 mod stale_model;
 mod stale_tags;
 mod status;

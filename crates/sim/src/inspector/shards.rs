@@ -48,10 +48,11 @@ impl Inspector {
                     let shards = self.fetch_shards(piece.id, piece.storage_group).await?;
                     // `fsck` reports absent shards. These are released in part, or have just died.
                     let shards: Vec<_> = Option::from_iter(shards).unwrap_or_default();
-                    for slot in 0..shards.len() {
+                    let slots = self.list_slots(piece.id, piece.storage_group);
+                    for (index, (_, slot)) in slots.into_iter().enumerate().take(shards.len()) {
                         let mut others = shards.clone();
-                        let expected = Ok(others.remove(slot));
-                        let is_consistent = rebuild_shard(&others, slot as u8) == expected;
+                        let expected = Ok(others.remove(index));
+                        let is_consistent = rebuild_shard(&others, slot) == expected;
                         ensure!(is_consistent, "slot {slot} has a wrong shard of {}", piece.id);
                     }
                 }
@@ -77,7 +78,7 @@ impl Inspector {
             let shards = encode_piece(&data, CODED.data_count, CODED.parity_count);
             let mut slots = Vec::from_iter(0..shards.len());
             slots.sort_by_cached_key(|_| random.generate_bits());
-            slots.truncate(1 + index % CODED.quorum_count());
+            slots.truncate(1 + index % (usize::from(CODED.data_count) + 1));
             let wrong_slot = slots.get(usize::from(CODED.data_count)).copied();
             for &slot in &slots {
                 let ShardData { shard, data, stripe_checksums, .. } = shards[slot].clone();
@@ -143,12 +144,16 @@ impl Inspector {
         piece: PieceId,
         storage_group: StorageGroupId,
     ) -> Result<Vec<Option<ShardData>>> {
+        let slots = self.list_slots(piece, storage_group).into_iter();
+        try_join_all(slots.map(|(member, slot)| self.fetch_shard(piece, member, slot))).await
+    }
+
+    /// Returns each member with its slot, or nothing for a replicated group.
+    fn list_slots(&self, piece: PieceId, origin: StorageGroupId) -> Vec<(NodeId, u8)> {
         let map = self.client.router().get_map();
-        let storage_group = map.locate_piece(storage_group, piece);
-        let group = map.storage_groups.get(&storage_group).filter(|group| group.scheme.is_coded());
-        let members = group.iter().flat_map(|group| &group.current.members);
-        try_join_all(members.zip(0..).map(|(&member, slot)| self.fetch_shard(piece, member, slot)))
-            .await
+        let group = map.storage_groups.get(&map.locate_piece(origin, piece));
+        let parts = group.into_iter().flat_map(|group| group.current.list_parts());
+        parts.filter_map(|(member, slot)| Some((member, slot?))).collect()
     }
 
     async fn fetch_shard(

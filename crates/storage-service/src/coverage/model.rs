@@ -1,24 +1,26 @@
-//! An exhaustive model of epoch changes, for one piece in one storage group of either scheme.
+//! An exhaustive model of epoch changes, for one piece in one storage group of any scheme.
 //!
 //! A node seals an epoch by learning a later map version, and remembers no seal across a restart.
 //! It learns a version only when it must, which permits the most uploads. One node may lose the
 //! piece in a restart, in a wipe, or with a disk that is declared lost. Any number of nodes may start
 //! without the disk that has their parts. A node drops an obsolete part without offering it, so the
-//! model shows that a complete change has overlooked no part. Each planted bug removes one rule.
+//! model shows that a complete change has overlooked no part. A mirror may be excluded and readmitted at
+//! any time, and the piece must survive the loss of each site that is not the only complete one. Each
+//! planted bug removes one rule.
 
 mod state;
 mod tests;
 
-use std::collections::BTreeSet;
-
-use piecelog_proto::cluster::{REPLICA_COUNT, RedundancyScheme};
+use piecelog_controller::storage_commands::{begin_epoch, change_scheme, set_excluded_mirror};
+use piecelog_proto::cluster::{MemberSet, REPLICA_COUNT, RedundancyScheme};
 use stateright::{Model, Property};
 
-use self::state::{Node, State};
+use self::state::{Node, State, is_only_complete_mirror};
 use super::*;
 use crate::piece_repair::{Answer, Part, PieceRepair, Step};
 
-const SAFETY: &str = "a committed piece survives one more loss, unless a fault is unrepaired";
+const SAFETY: &str =
+    "a committed piece survives the loss of a node or of a site, unless a fault is unrepaired";
 const LIVENESS: &str = "a change whose required members are not lost can always make progress";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -38,6 +40,11 @@ enum Bug {
     DigestOmitsEarlierSlots,
     IgnoresAbsentDisk,
     ForgetsAbsentDiskEarly,
+    AcknowledgesInOneSite,
+    CountsExcludedAcknowledgements,
+    CoversExclusionWithExcludedMirror,
+    ReadmitsWithoutEpoch,
+    CompletesWithoutReadmittedMirror,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -63,6 +70,10 @@ enum Action {
     },
     /// Makes the nodes 0, 1 and this one the members of a replicated group.
     Convert(NodeId),
+    /// Makes the first two nodes of each site the members of a mirrored, replicated group.
+    ConvertToMirroredCopies,
+    ExcludeMirror(u8),
+    ReadmitMirror,
     Restart {
         node: NodeId,
         loses_piece: bool,
@@ -83,6 +94,9 @@ struct EpochModel {
     /// Without faults, replacements are the only changes.
     has_faults: bool,
     has_absent_disks: bool,
+    has_replacements: bool,
+    /// Whether a group without mirrors may gain them.
+    has_new_mirrors: bool,
     /// The number of members that may be listing at once. It multiplies the number of states.
     concurrent_member_count: usize,
 }
@@ -134,7 +148,12 @@ impl EpochModel {
         }
         let is_partial = self.has_bug(Bug::CoversOnlyNewestEpoch);
         let start_index = if is_partial { group.previous.len() - 1 } else { 0 };
-        if is_covered(&group.previous[start_index..], |id| listings[id.0 as usize]) {
+        let mut previous = group.previous[start_index..].to_vec();
+        if self.has_bug(Bug::CoversExclusionWithExcludedMirror) {
+            let mirrorings = previous.iter_mut().flat_map(|epoch| &mut epoch.mirroring);
+            mirrorings.for_each(|mirroring| mirroring.excluded_mirror = None);
+        }
+        if is_covered(&previous, |id| listings[id.0 as usize]) {
             state.node_mut(member).synchronized_epoch = group.current.epoch;
         } else {
             state.node_mut(member).listings = listings;
@@ -201,9 +220,14 @@ impl EpochModel {
         }
     }
 
-    fn complete_change(state: &mut State) -> Option<()> {
+    fn complete_change(&self, state: &mut State) -> Option<()> {
         let group = state.get_latest_group();
+        let is_ignored = |id| {
+            self.has_bug(Bug::CompletesWithoutReadmittedMirror)
+                && is_only_complete_mirror(&group, 1 - state.node(id).site)
+        };
         let is_synchronized = list_required_members(&group, |id| state.node(id).is_lost)
+            .filter(|&id| !is_ignored(id))
             .all(|id| state.node(id).synchronized_epoch == group.current.epoch);
         require(!group.previous.is_empty() && is_synchronized)?;
         state.map_versions.push(StorageGroup { previous: Vec::new(), ..(*group).clone() }.into());
@@ -225,9 +249,20 @@ impl EpochModel {
         require(!state.is_committed)?;
         self.store_upload(state, id, state.client_map_version)?;
         state.node_mut(id).has_acknowledged = true;
-        let quorum_count = state.map_versions[state.client_map_version].scheme.quorum_count()
-            - usize::from(self.has_bug(Bug::AcknowledgesWithoutParity));
-        if state.nodes.iter().filter(|node| node.has_acknowledged).count() == quorum_count {
+        let membership = &state.map_versions[state.client_map_version].current;
+        let (rule, members) =
+            (membership.get_quorum_rule(), membership.select(|id| state.node(id).has_acknowledged));
+        let survives_node_loss = (0..membership.members.len())
+            .all(|index| rule.can_decode(members & !MemberSet::from_index(index)));
+        let is_quorum = match self.bug {
+            Some(Bug::AcknowledgesWithoutParity) => rule.can_decode(members),
+            Some(Bug::AcknowledgesInOneSite) => survives_node_loss,
+            Some(Bug::CountsExcludedAcknowledgements) if rule.excluded_mirror.is_some() => {
+                survives_node_loss
+            }
+            _ => rule.is_quorum(members),
+        };
+        if is_quorum {
             (state.is_committed, state.client_map_version) = (true, 0);
             state.clear_acknowledgements();
         }
@@ -265,16 +300,54 @@ impl EpochModel {
     fn replace_member(state: &mut State, old: NodeId, new: NodeId) -> Option<()> {
         count_change(state, old)?;
         let group = state.get_latest_group();
-        let (slot, mut members) = (group.find_slot(old)?, group.current.members.clone());
+        let (index, mut members) = (group.current.find_index(old)?, group.current.members.clone());
         require(!members.contains(&new))?;
-        members[slot] = new;
-        state.begin_change(members);
+        require(!group.scheme.is_mirrored || state.node(old).site == state.node(new).site)?;
+        members[index] = new;
+        state.begin_change(|group, epoch| begin_epoch(group, epoch, members));
         Some(())
     }
 
-    fn convert_group(state: &mut State, third_member: NodeId) -> Option<()> {
+    fn convert_group(
+        state: &mut State,
+        scheme: RedundancyScheme,
+        members: Vec<NodeId>,
+    ) -> Option<()> {
         count_change(state, NodeId(0))?;
-        state.begin_change(vec![NodeId(0), NodeId(1), third_member]);
+        state.begin_change(|group, epoch| change_scheme(group, scheme, epoch, members));
+        Some(())
+    }
+
+    fn convert_to_mirrored_copies(state: &mut State) -> Option<()> {
+        let (scheme, nodes) = (RedundancyScheme::MIRRORED_REPLICATED, &state.nodes);
+        let list_site = |site| (0..).zip(nodes).filter(move |(_, node)| node.site == site).take(2);
+        let members =
+            Vec::from_iter([0, 1].into_iter().flat_map(list_site).map(|(id, _)| NodeId(id)));
+        require(
+            state.get_latest_group().scheme != scheme && members.len() == scheme.member_count(),
+        )?;
+        Self::convert_group(state, scheme, members)
+    }
+
+    fn exclude_mirror(state: &mut State, mirror: u8) -> Option<()> {
+        let group = state.get_latest_group();
+        require(group.current.get_excluded_mirror().is_none())?;
+        require(!is_only_complete_mirror(&group, mirror))?;
+        count_change(state, NodeId(0))?;
+        state.begin_change(|group, epoch| set_excluded_mirror(group, epoch, Some(mirror)));
+        Some(())
+    }
+
+    fn readmit_mirror(&self, state: &mut State) -> Option<()> {
+        state.get_latest_group().current.get_excluded_mirror()?;
+        count_change(state, NodeId(0))?;
+        state.begin_change(|group, epoch| {
+            let previous = group.previous.clone();
+            set_excluded_mirror(group, epoch, None);
+            if self.has_bug(Bug::ReadmitsWithoutEpoch) {
+                group.previous = previous;
+            }
+        });
         Some(())
     }
 
@@ -290,7 +363,7 @@ impl EpochModel {
         (node.highest_upload_epoch, node.listings) = Default::default();
         let members = state.get_latest_group().current.members.clone();
         if members.contains(&id) {
-            state.begin_change(members);
+            state.begin_change(|group, epoch| begin_epoch(group, epoch, members));
         }
         Some(())
     }
@@ -322,9 +395,9 @@ impl EpochModel {
     }
 
     fn wipe_node(state: &mut State, id: NodeId) -> Option<()> {
-        let Node { has_acknowledged, synchronized_epoch, .. } = *state.node(id);
+        let Node { site, has_acknowledged, synchronized_epoch, .. } = *state.node(id);
         *state.node_mut(id) =
-            Node { is_lost: true, has_acknowledged, synchronized_epoch, ..Node::default() };
+            Node { is_lost: true, site, has_acknowledged, synchronized_epoch, ..Node::default() };
         require(state.fault.replace((id, state.get_next_epoch())).is_none())
     }
 
@@ -343,13 +416,17 @@ impl EpochModel {
     fn list_repair_actions(&self, state: &State, actions: &mut Vec<Action>) {
         let group = state.get_latest_group();
         let holders = group.list_holders();
-        let members = BTreeSet::from_iter(&group.current.members).into_iter().filter(|&&id| {
+        let mut members = group.current.members.clone();
+        members.retain(|&id| {
             let node = state.node(id);
             !group.previous.is_empty()
                 && !node.is_lost
                 && node.synchronized_epoch < group.current.epoch
         });
-        for &member in members.take(self.concurrent_member_count) {
+        // A change completes without the excluded members, so they must not precede the others.
+        let excluded_mirror = group.current.get_excluded_mirror();
+        members.sort_by_key(|&id| (Some(state.node(id).site) == excluded_mirror, id));
+        for member in members.into_iter().take(self.concurrent_member_count) {
             let needs_repair = !has_expected_part(state, member);
             let others = holders.iter().filter(|&&id| needs_repair && id != member);
             for silent_node in [None].into_iter().chain(others.copied().map(Some)) {
@@ -372,6 +449,13 @@ impl Model for EpochModel {
         let group = state.get_latest_group();
         actions.extend([Action::CompleteChange, Action::RefreshClient]);
         self.list_repair_actions(state, actions);
+        if state.change_count < self.max_change_count {
+            actions.extend(self.has_new_mirrors.then_some(Action::ConvertToMirroredCopies));
+            if group.scheme.is_mirrored {
+                actions.extend([0, 1].map(Action::ExcludeMirror));
+                actions.push(Action::ReadmitMirror);
+            }
+        }
         let nodes = (0..state.nodes.len() as u64).map(NodeId);
         for node in nodes.filter(|&id| !state.node(id).is_lost) {
             actions.push(Action::Upload(node));
@@ -387,7 +471,7 @@ impl Model for EpochModel {
                 actions.extend(map_versions.map(|map_version| Action::Drop { node, map_version }));
                 actions.push(Action::DeliverDelayedUpload(node));
             }
-            if state.change_count < self.max_change_count {
+            if state.change_count < self.max_change_count && self.has_replacements {
                 let create_action = |&old_member| Action::Replace { old_member, new_member: node };
                 actions.extend(group.current.members.iter().map(create_action));
             }
@@ -408,7 +492,7 @@ impl Model for EpochModel {
             Action::ListAndRepair { member, holder, silent_node } => {
                 self.list_and_repair(state, member, holder, silent_node)
             }
-            Action::CompleteChange => Self::complete_change(state),
+            Action::CompleteChange => self.complete_change(state),
             Action::RefreshClient => self.refresh_client(state),
             Action::Upload(node) => self.upload_piece(state, node),
             Action::DeliverDelayedUpload(node) => self.store_upload(state, node, 0),
@@ -416,7 +500,14 @@ impl Model for EpochModel {
             Action::Replace { old_member, new_member } => {
                 Self::replace_member(state, old_member, new_member)
             }
-            Action::Convert(node) => Self::convert_group(state, node),
+            Action::Convert(node) => Self::convert_group(
+                state,
+                RedundancyScheme::REPLICATED,
+                vec![NodeId(0), NodeId(1), node],
+            ),
+            Action::ConvertToMirroredCopies => Self::convert_to_mirrored_copies(state),
+            Action::ExcludeMirror(mirror) => Self::exclude_mirror(state, mirror),
+            Action::ReadmitMirror => self.readmit_mirror(state),
             Action::Restart { node, loses_piece } => Self::restart_node(state, node, loses_piece),
             Action::RestartWithoutDisk(node) => Self::restart_without_disk(state, node),
             Action::ReturnDisk(node) => Self::return_disk(state, node),

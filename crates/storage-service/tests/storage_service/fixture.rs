@@ -323,7 +323,7 @@ fn create_mock_router(environment: &Environment, mock: &Arc<Mutex<MockState>>) -
 
 fn create_pool(environment: &Environment, cluster_id: ClusterId) -> ConnectionPool {
     let token = "token".into();
-    let access = ClusterAccess { cluster_id, seeds: Vec::new(), token, ca_certificate: None };
+    let access = ClusterAccess { cluster_id, seeds: Vec::new(), token, ..ClusterAccess::default() };
     ConnectionPool::new(environment.clone(), &access, PoolOptions::default()).unwrap()
 }
 

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use itertools::Itertools;
 use piecelog_erasure::{ShardData, Striping, decode_stripes};
 use piecelog_proto::checksum::CHUNK_BYTES;
-use piecelog_proto::cluster::StorageGroup;
+use piecelog_proto::cluster::{StorageGroup, StorageMembership};
 use piecelog_proto::storage::{Fragment, PartKind};
 use piecelog_proto::{Error, ErrorKind, NodeId};
 use smallvec::SmallVec;
@@ -93,31 +93,50 @@ impl<'a> FragmentRead<'a> {
             return Queries::new();
         }
         let is_coded = self.group.scheme.is_coded();
-        let rate_source =
-            |(&node, slot)| Some((self.rate_stripe_source(node, slot)?, rank(node)?, slot));
-        let holders = self.group.list_memberships().flat_map(|epoch| epoch.members.iter().zip(0..));
+        let rate_source = |(node, slot): (_, Option<u8>)| {
+            Some((self.rate_stripe_source(node, slot?)?, rank(node)?, slot?))
+        };
+        let holders = self.group.list_memberships().flat_map(StorageMembership::list_parts);
         let choose_holder = |kind| {
-            let nodes = self.group.list_memberships().flat_map(|membership| match kind {
-                PartKind::Slot(slot) => &membership.members[usize::from(slot)..][..1],
-                _ => &membership.members,
+            let unasked = holders.clone().filter(|&(node, part)| {
+                (!is_coded || part.map(PartKind::Slot) == Some(kind))
+                    && self.find_query(Query { node, kind }).is_none()
             });
-            let unasked = nodes.filter(|&&node| self.find_query(Query { node, kind }).is_none());
-            let best = unasked.filter_map(|&node| rank(node)).max()?;
+            let best = unasked.filter_map(|(node, _)| rank(node)).max()?;
             (best.is_healthy || !is_coded).then_some(Query { node: best.node, kind })
         };
         let is_decoding = self.queries.iter().any(|(query, _)| query.kind.is_stripes());
         match self.list_uncovered_parts().map(choose_holder).collect() {
             Some(queries) if !is_decoding => queries,
             _ if !is_coded => Queries::new(),
-            _ => holders
-                .filter_map(rate_source)
-                .sorted()
-                .rev()
-                .dedup()
-                .take(self.count_uncovered_shards())
-                .map(|(_, rank, slot)| Query { node: rank.node, kind: PartKind::Stripes(slot) })
-                .collect(),
+            _ => {
+                let sources = holders.clone().filter_map(rate_source).sorted().rev().dedup();
+                let queries = sources.map(|(_, rank, slot)| Query {
+                    node: rank.node,
+                    kind: PartKind::Stripes(slot),
+                });
+                self.prefer_new_slots(queries).take(self.count_uncovered_shards()).collect()
+            }
         }
+    }
+
+    /// Moves the queries for a slot that is delivered, requested or earlier in `queries` to the end.
+    /// Both mirrors have each slot, and a second shard of it helps only against a wrong one.
+    fn prefer_new_slots(
+        &self,
+        queries: impl Iterator<Item = Query>,
+    ) -> impl Iterator<Item = Query> {
+        let useful = self
+            .queries
+            .iter()
+            .filter(|query| matches!(query.1, QueryState::Open | QueryState::Delivered));
+        let mut kinds = Vec::from_iter(useful.map(|query| query.0.kind));
+        let (new, repeated): (Vec<_>, Vec<_>) = queries.partition(|query| {
+            let is_new = !self.group.scheme.is_mirrored || !kinds.contains(&query.kind);
+            kinds.push(query.kind);
+            is_new
+        });
+        new.into_iter().chain(repeated)
     }
 
     pub(super) fn set_state(&mut self, query: Query, state: QueryState) {

@@ -29,6 +29,9 @@ pub(super) struct HolderRank {
     pub(super) is_healthy: bool,
     is_available: bool,
     is_current_member: bool,
+    /// An excluded site lacks the latest pieces, if it answers at all.
+    is_counted: bool,
+    is_in_own_site: bool,
     /// A client takes all scattered fragments from the same holders, so that those which share a
     /// disk request or a cached page are read only once.
     affinity: Option<u64>,
@@ -191,10 +194,12 @@ impl<'a> FetchPlanner<'a> {
             && read.fragment.span.length <= MAX_SCATTERED_BYTES;
         read.choose_queries(|node| {
             let health = peers.get_health(self.map, node);
-            self.map.nodes.contains_key(&node).then(|| HolderRank {
+            self.map.nodes.get(&node).map(|info| HolderRank {
                 is_healthy: !health.is_suspected(),
                 is_available: !health.is_unavailable(),
                 is_current_member: read.group.current.members.contains(&node),
+                is_counted: !self.map.is_node_excluded(node),
+                is_in_own_site: info.site.is_some() && info.site == peers.own_site,
                 affinity: is_scattered.then(|| compute_rank(self.client_seed, node.0)),
                 has_batch: self.due_batches.iter().any(|batch| batch.is_open_for(node)),
                 pending_bytes: Reverse(peers.get_pending_fetch_bytes(node)),

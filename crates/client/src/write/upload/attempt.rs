@@ -1,7 +1,7 @@
 //! The state machine of one attempt to store a piece. It performs no I/O.
 //!
 //! An attempt covers the members of one group under one epoch, and acknowledgements count only
-//! within it (I8). It succeeds at a quorum: 2 of 3 copies, or 5 of 6 shards (I1).
+//! within it (I8). It succeeds at a [quorum](QuorumRule) (I1).
 //!
 //! The request for a silent member is *deferred* if the others form a quorum: it is sent only if
 //! another member fails or is slow, and otherwise left to repair. All clients' requests would else
@@ -10,7 +10,7 @@
 //! An overloaded member's refusal does not end the attempt. Only that request is sent again, because
 //! a new attempt would send every member its bytes again.
 
-use piecelog_proto::cluster::{RedundancyScheme, StorageGroup};
+use piecelog_proto::cluster::{MemberSet, QuorumRule, StorageGroup};
 use piecelog_proto::{Epoch, NodeId, RpcError};
 use smallvec::SmallVec;
 
@@ -18,6 +18,8 @@ use crate::peers::Health;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum SlotState {
+    /// The member's mirror does not count, so it gets the piece by repair.
+    Excluded,
     Deferred,
     /// The driver has yet to send the request.
     Due,
@@ -26,6 +28,12 @@ enum SlotState {
     Refused,
     Durable,
     Failed,
+}
+
+impl SlotState {
+    fn is_pending(self) -> bool {
+        matches!(self, Self::Due | Self::Sent | Self::Refused)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -40,20 +48,22 @@ pub(super) enum Progress {
 }
 
 pub(super) struct Attempt {
-    pub(super) scheme: RedundancyScheme,
+    pub(super) rule: QuorumRule,
     pub(super) epoch: Epoch,
     slots: SmallVec<[(NodeId, SlotState); 6]>,
 }
 
 impl Attempt {
     pub(super) fn new(group: &StorageGroup, get_health: impl Fn(NodeId) -> Health) -> Self {
-        let slots = group.current.members.iter().map(|&node| match get_health(node) {
-            Health::Silent => (node, SlotState::Deferred),
-            _ => (node, SlotState::Due),
-        });
-        let mut attempt =
-            Self { scheme: group.scheme, epoch: group.current.epoch, slots: slots.collect() };
-        if attempt.count_slots(SlotState::Due) < attempt.scheme.quorum_count() {
+        let rule = group.current.get_quorum_rule();
+        let slots =
+            group.current.members.iter().enumerate().map(|(index, &node)| match get_health(node) {
+                _ if !rule.get_counted_members().contains(index) => (node, SlotState::Excluded),
+                Health::Silent => (node, SlotState::Deferred),
+                _ => (node, SlotState::Due),
+            });
+        let mut attempt = Self { rule, epoch: group.current.epoch, slots: slots.collect() };
+        if !rule.is_quorum(attempt.select_slots(SlotState::Due)) {
             attempt.resume_deferred_requests();
         }
         attempt
@@ -77,10 +87,7 @@ impl Attempt {
         match error {
             None => self.slots[slot].1 = SlotState::Durable,
             // The other members are about to seal the epoch too.
-            Some(RpcError::StaleMap) => {
-                self.change_states(SlotState::Sent, SlotState::Failed);
-                self.change_states(SlotState::Refused, SlotState::Failed);
-            }
+            Some(RpcError::StaleMap) => self.fail_open_requests(),
             Some(error) => {
                 let is_refused = *error == RpcError::Overloaded;
                 self.slots[slot].1 =
@@ -88,6 +95,11 @@ impl Attempt {
                 self.resume_deferred_requests();
             }
         }
+    }
+
+    pub(super) fn fail_open_requests(&mut self) {
+        self.change_states(SlotState::Sent, SlotState::Failed);
+        self.change_states(SlotState::Refused, SlotState::Failed);
     }
 
     pub(super) fn resume_deferred_requests(&mut self) {
@@ -101,36 +113,53 @@ impl Attempt {
     }
 
     pub(super) fn get_progress(&self) -> Progress {
-        let missing_count = self.scheme.quorum_count().saturating_sub(self.count_durable_slots());
-        match (missing_count, self.list_pending_nodes().count()) {
-            (0, pending_count) if pending_count == self.count_slots(SlotState::Refused) => {
-                Progress::Complete
-            }
-            (0, _) => Progress::Quorum,
-            (_, pending_count) if pending_count < missing_count => Progress::Failed,
-            _ => Progress::Pending,
+        let (durable, pending) = (self.get_durable_slots(), self.select_pending_slots(|_| true));
+        match self.rule.is_quorum(durable) {
+            true if pending == self.select_slots(SlotState::Refused) => Progress::Complete,
+            true => Progress::Quorum,
+            false if self.rule.is_quorum(durable | pending) => Progress::Pending,
+            false => Progress::Failed,
         }
     }
 
     /// Returns whether a quorum needs a pending node that satisfies `predicate`.
     pub(super) fn depends_on(&self, predicate: impl Fn(NodeId) -> bool) -> bool {
-        let other_count = self.list_pending_nodes().filter(|&node| !predicate(node)).count();
-        self.count_durable_slots() + other_count < self.scheme.quorum_count()
+        let others = self.select_pending_slots(|node| !predicate(node));
+        !self.rule.is_quorum(self.get_durable_slots() | others)
+    }
+
+    /// Returns a member that has stored its part, if the attempt waits only for the other mirror.
+    pub(super) fn find_member_of_complete_mirror(&self) -> Option<NodeId> {
+        let durable = self.get_durable_slots();
+        let is_waiting = self.rule.scheme.is_mirrored
+            && self.rule.excluded_mirror.is_none()
+            && self.rule.can_decode(durable);
+        let mirrors = self.slots.chunks(self.rule.scheme.slot_count()).filter(|_| is_waiting);
+        let list_durable = |slots: &'_ [(NodeId, SlotState)]| {
+            Vec::from_iter(
+                slots.iter().filter(|slot| slot.1 == SlotState::Durable).map(|slot| slot.0),
+            )
+        };
+        mirrors.map(list_durable).max_by_key(Vec::len)?.pop()
     }
 
     /// Returns the members that have not answered, or have answered `Overloaded`.
     pub(super) fn list_pending_nodes(&self) -> impl Iterator<Item = NodeId> {
-        let is_pending =
-            |state| matches!(state, SlotState::Due | SlotState::Sent | SlotState::Refused);
-        self.slots.iter().filter(move |slot| is_pending(slot.1)).map(|slot| slot.0)
+        self.slots.iter().filter(|slot| slot.1.is_pending()).map(|slot| slot.0)
     }
 
-    pub(super) fn count_durable_slots(&self) -> usize {
-        self.count_slots(SlotState::Durable)
+    pub(super) fn get_durable_slots(&self) -> MemberSet {
+        self.select_slots(SlotState::Durable)
     }
 
-    fn count_slots(&self, state: SlotState) -> usize {
-        self.slots.iter().filter(|slot| slot.1 == state).count()
+    fn select_slots(&self, state: SlotState) -> MemberSet {
+        MemberSet::from_flags(self.slots.iter().map(|slot| slot.1 == state))
+    }
+
+    fn select_pending_slots(&self, predicate: impl Fn(NodeId) -> bool) -> MemberSet {
+        MemberSet::from_flags(
+            self.slots.iter().map(|&(node, state)| state.is_pending() && predicate(node)),
+        )
     }
 
     fn change_states(&mut self, old_state: SlotState, new_state: SlotState) {

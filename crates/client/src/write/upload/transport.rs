@@ -52,7 +52,7 @@ impl<'a> OpenAttempt<'a> {
         let state =
             Attempt::new(&map.storage_groups[&group], |node| peers.get_connection_health(node));
         drop(peers);
-        let scheme = state.scheme;
+        let scheme = state.rule.scheme;
         let content = if scheme.is_coded() {
             Content::Shards(EncodedPiece::new(data.clone(), scheme.data_count, scheme.parity_count))
         } else {
@@ -81,7 +81,8 @@ impl<'a> OpenAttempt<'a> {
         while let Some(slot) = self.state.take_due_request() {
             let endpoint = self.map.get_endpoint(self.state.get_node(slot));
             let endpoint = endpoint.expect("the map lists every member of a group");
-            let (request, payload) = self.build_request(slot as u8);
+            let (request, payload) =
+                self.build_request((slot % self.state.rule.scheme.slot_count()) as u8);
             self.calls[slot] = Some(pool.call_with_payload(&endpoint, &request, payload, deadline));
         }
     }
@@ -113,6 +114,22 @@ impl<'a> OpenAttempt<'a> {
         let epoch = self.map.storage_groups[&self.group].current.epoch;
         self.state.record_response(slot, epoch, error.as_ref());
         Poll::Ready((self.state.get_node(slot), error))
+    }
+
+    /// Ends an attempt that waits only for one mirror, once `map` has a later epoch of its group. Until
+    /// then it asks the other mirror for a newer map, because no request would learn of an exclusion.
+    pub(super) fn check_exclusion(&mut self, map: &ClusterMap) {
+        let Some(member) = self.state.find_member_of_complete_mirror() else { return };
+        if map
+            .storage_groups
+            .get(&self.group)
+            .is_some_and(|group| group.current.epoch == self.state.epoch)
+        {
+            self.session.router.request_map_refresh(map.get_endpoint(member).as_ref());
+        } else {
+            self.state.fail_open_requests();
+            self.withdraw_requests();
+        }
     }
 
     /// Cancels the requests that have not left the client yet.

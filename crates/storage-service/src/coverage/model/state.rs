@@ -3,8 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use piecelog_controller::storage_commands::begin_epoch;
-use piecelog_proto::cluster::{REPLICA_COUNT, RedundancyScheme, StorageGroup};
+use piecelog_proto::cluster::{RedundancyScheme, StorageGroup};
 use piecelog_proto::{Epoch, NodeId};
 
 use crate::coverage::Listing;
@@ -19,6 +18,8 @@ pub struct Node {
     /// The parts on the node's absent disk, if it has one.
     pub absent_parts: Option<BTreeSet<Part>>,
     pub is_lost: bool,
+    /// The index of the mirror that the node may belong to.
+    pub site: u8,
     pub has_acknowledged: bool,
     /// By node. It is empty before the first listing of an epoch and after the last.
     pub listings: Vec<Listing>,
@@ -38,12 +39,18 @@ pub struct State {
 }
 
 impl State {
-    /// Returns a group of `scheme` and one spare node.
+    /// Returns a group of `scheme` and one spare node. The first half of the members and the spare node
+    /// are in site 0.
     pub fn new(scheme: RedundancyScheme) -> Self {
-        let members = (0..scheme.member_count() as u64).map(NodeId).collect();
+        let member_count = scheme.member_count();
+        let members = (0..member_count as u64).map(NodeId).collect();
+        let create_node = |index| {
+            let site = (member_count.div_ceil(2)..member_count).contains(&index).into();
+            Node { site, ..Node::default() }
+        };
         Self {
             map_versions: vec![StorageGroup::new(scheme, Epoch(0), members).into()],
-            nodes: vec![Node::default(); scheme.member_count() + 1],
+            nodes: (0..=member_count).map(create_node).collect(),
             ..Self::default()
         }
     }
@@ -56,12 +63,10 @@ impl State {
         Epoch(self.map_versions.len() as u64)
     }
 
-    pub fn begin_change(&mut self, members: Vec<NodeId>) {
+    /// `begin_epoch` receives the latest group and the number of its next epoch.
+    pub fn begin_change(&mut self, begin_epoch: impl FnOnce(&mut StorageGroup, Epoch)) {
         let mut group = StorageGroup::clone(&self.get_latest_group());
-        if members.len() == REPLICA_COUNT {
-            group.scheme = RedundancyScheme::REPLICATED;
-        }
-        begin_epoch(&mut group, self.get_next_epoch(), members);
+        begin_epoch(&mut group, self.get_next_epoch());
         self.map_versions.push(group.into());
         for node in &mut self.nodes {
             (node.listings, node.synchronized_epoch) = Default::default();
@@ -87,8 +92,8 @@ impl State {
             let is_lost_member = self.node(id).is_lost && holders.contains(&id);
             is_lost_member || group.previous.first().unwrap_or(&group.current).epoch < repair_epoch
         });
-        let is_readable_without = |excluded: Option<&NodeId>| {
-            let survivors = holders.iter().filter(|&id| Some(id) != excluded);
+        let is_readable_without = |is_lost: &dyn Fn(NodeId) -> bool| {
+            let survivors = holders.iter().filter(|&&id| is_degraded || !is_lost(id));
             let parts = BTreeSet::from_iter(survivors.flat_map(|&id| {
                 let Node { parts, absent_parts, .. } = self.node(id);
                 parts.iter().chain(absent_parts.iter().flatten()).copied()
@@ -98,7 +103,18 @@ impl State {
                 Part::Shard { data_count, .. } => parts.len() >= data_count.into(),
             })
         };
+        let is_mirrored = group.list_memberships().all(|epoch| epoch.mirroring.is_some());
+        // The controller may exclude these sites, and `status` says that the data survives their loss.
+        let mut dispensable_sites =
+            (0..2).filter(|&site| is_mirrored && !is_only_complete_mirror(&group, site));
         !self.is_committed
-            || holders.iter().all(|id| is_readable_without(Some(id).filter(|_| !is_degraded)))
+            || holders.iter().all(|&lost| is_readable_without(&|id| id == lost))
+                && dispensable_sites
+                    .all(|site| is_readable_without(&|id| self.node(id).site == site))
     }
+}
+
+/// The equivalent of `ClusterMap::is_only_complete_site` for one group.
+pub fn is_only_complete_mirror(group: &StorageGroup, mirror: u8) -> bool {
+    group.list_memberships().any(|membership| membership.get_excluded_mirror() == Some(1 - mirror))
 }

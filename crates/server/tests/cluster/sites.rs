@@ -1,0 +1,248 @@
+//! Clusters with two halls and a log node at a third site.
+
+use std::time::Duration;
+
+use piecelog_admin::{ClusterStatus, Health, SiteState, collect_cluster_status, verify_path};
+use piecelog_client::{Bytes, Client, ClientOptions, File};
+use piecelog_proto::ErrorKind;
+use piecelog_proto::cluster::{NodeRoles, RedundancyScheme};
+use piecelog_proto::membership::NodeChange;
+use piecelog_proto::storage::StorageStatus;
+use piecelog_rpc::ClusterAccess;
+use tokio::time::{Instant, sleep};
+
+use crate::fixture::{TestCluster, change_node, create_spec, run_unstarted, wait_until_resolved};
+
+const SITES: [&str; 3] = ["hall-a", "hall-b", "site-c"];
+const PIECE_BYTES: usize = 1 << 17;
+const BATCH_BYTES: usize = 16 * PIECE_BYTES;
+
+fn get_site(index: usize) -> &'static str {
+    if index < 3 { SITES[index] } else { SITES[(index - 3) % 2] }
+}
+
+fn list_site_indexes(cluster: &TestCluster, site: &str) -> Vec<usize> {
+    (0..cluster.configs.nodes.len()).filter(|&index| get_site(index) == site).collect()
+}
+
+fn create_content(byte_count: usize) -> Bytes {
+    (0..byte_count).map(|index| (index % 251) as u8).collect()
+}
+
+/// Appends the batch with the number `index` of the content, in several pieces.
+async fn append_batch(file: &File, index: usize) {
+    for data in create_content((index + 1) * BATCH_BYTES)[index * BATCH_BYTES..].chunks(PIECE_BYTES)
+    {
+        file.append(Bytes::copy_from_slice(data)).await.unwrap();
+    }
+}
+
+async fn assert_content(client: &Client, batch_count: usize) {
+    let data = client.open("/grid").await.unwrap().read(0, u32::MAX.into()).await.unwrap().data;
+    assert!(data == create_content(batch_count * BATCH_BYTES));
+}
+
+/// Runs `scenario` once a file of one batch is fully redundant. The first three nodes have only the log
+/// role, and each hall has `storage_count` others.
+fn run_halls(
+    storage_count: usize,
+    has_sites: bool,
+    scenario: impl AsyncFnOnce(&mut TestCluster, &Client, &File),
+) {
+    let node_count = 3 + 2 * storage_count;
+    let mut spec = create_spec(node_count);
+    spec.settings.log_group_count = 2;
+    for (index, node) in spec.nodes.iter_mut().enumerate() {
+        node.roles = NodeRoles { log: index < 3, storage: index >= 3 };
+        node.site = has_sites.then(|| get_site(index).into());
+        node.limits.compaction_rate = Some(Default::default());
+        // A returning hall then needs several seconds.
+        node.limits.repair_rate = Some(bytesize::ByteSize::kib(128));
+    }
+    run_unstarted(1, spec, async |cluster| {
+        cluster.start_nodes(0..node_count).await;
+        cluster.wait_until_ready().await;
+        let client = cluster.connect_client().await;
+        let file = client.create("/grid", false).await.unwrap();
+        append_batch(&file, 0).await;
+        wait_until_redundant(&client).await;
+        scenario(cluster, &client, &file).await;
+    });
+}
+
+async fn wait_for_status(
+    client: &Client,
+    condition: impl Fn(&ClusterStatus) -> bool,
+) -> ClusterStatus {
+    wait_until_resolved(async || {
+        let status = collect_cluster_status(client).await;
+        (!condition(&status)).then(|| format!("{:?}, {:?}", status.sites, status.problems))
+    })
+    .await;
+    collect_cluster_status(client).await
+}
+
+async fn wait_until_redundant(client: &Client) -> ClusterStatus {
+    wait_until_resolved(async || {
+        let report = verify_path(client, "/", |_| {}).await.unwrap();
+        (report.pending_piece_count > 0 || !report.is_success()).then(|| format!("{report:?}"))
+    })
+    .await;
+    wait_for_status(client, |status| status.health == Health::Healthy).await
+}
+
+fn sum_site(status: &ClusterStatus, site: &str, get_value: fn(&StorageStatus) -> u64) -> u64 {
+    let nodes = status.nodes.iter().filter(|node| node.site.as_deref() == Some(site));
+    nodes.flat_map(|node| &node.storage).map(get_value).sum()
+}
+
+fn cut_site_power(cluster: &mut TestCluster, site: &str) {
+    list_site_indexes(cluster, site).into_iter().for_each(|index| cluster.cut_power(index));
+}
+
+async fn start_site(cluster: &mut TestCluster, site: &str) {
+    cluster.start_nodes(list_site_indexes(cluster, site)).await;
+}
+
+#[test]
+fn large_pieces_take_three_times_their_size_and_readers_use_their_own_site() {
+    for (storage_count, expected_factor) in [(2, 4), (3, 3), (6, 3)] {
+        run_halls(storage_count, true, async |cluster, client, _| {
+            let status = collect_cluster_status(client).await;
+            assert_eq!(status.space.stored_bytes, (expected_factor * BATCH_BYTES) as u64);
+            assert_eq!(status.space.unique_bytes, BATCH_BYTES as u64);
+            assert!(status.sites.iter().all(|site| site.is_loss_survivable));
+            for site in &SITES[..2] {
+                let access = ClusterAccess {
+                    site: Some(site.to_string()),
+                    ..cluster.configs.client.clone()
+                };
+                let options =
+                    ClientOptions { min_hedge_delay: Duration::from_secs(1), ..Default::default() };
+                let reader =
+                    Client::connect(cluster.environment.clone(), access, options).await.unwrap();
+                let seeds = reader.router().pool().list_connected_addresses();
+                assert_content(&reader, 1).await;
+                for (index, node) in cluster.configs.nodes.iter().enumerate().skip(3) {
+                    let address = node.address.as_str().into();
+                    let is_used =
+                        reader.router().pool().list_connected_addresses().contains(&address);
+                    assert!(
+                        get_site(index) == *site || !is_used || seeds.contains(&address),
+                        "{site} reads {address}"
+                    );
+                }
+            }
+        });
+    }
+}
+
+#[test]
+fn a_returning_hall_copies_only_what_it_missed_and_counts_only_afterwards() {
+    run_halls(3, true, async |cluster, client, file| {
+        let old_map = cluster.get_map();
+        cut_site_power(cluster, "hall-a");
+        let start_time = Instant::now();
+        append_batch(file, 1).await;
+        assert!(start_time.elapsed() < Duration::from_secs(2), "{:?}", start_time.elapsed());
+        sleep(3 * old_map.settings.replacement_timeout).await;
+        let status = collect_cluster_status(client).await;
+        assert_eq!((status.health, status.sites[0].state), (Health::Degraded, SiteState::Excluded));
+        assert!(!status.sites[1].is_loss_survivable && !status.sites[2].is_loss_survivable);
+        // An attempt from before the exclusion may have left one piece.
+        let stored_bytes = sum_site(&status, "hall-b", |storage| storage.piece_bytes) as usize;
+        assert!(stored_bytes <= 3 * BATCH_BYTES + 2 * PIECE_BYTES, "{stored_bytes}");
+
+        start_site(cluster, "hall-a").await;
+        wait_for_status(client, |status| status.sites[0].state == SiteState::Synchronizing).await;
+        cut_site_power(cluster, "hall-b");
+        let error = file.append(create_content(PIECE_BYTES)).await.unwrap_err();
+        assert_eq!(error.kind, ErrorKind::Unavailable);
+        let problems = collect_cluster_status(client).await.problems;
+        assert!(
+            problems.iter().any(|text| text.contains("hall-b is down, and is the only one")),
+            "{problems:?}"
+        );
+
+        start_site(cluster, "hall-b").await;
+        let status = wait_until_redundant(client).await;
+        // The failed append may have left one piece.
+        let copied_bytes = sum_site(&status, "hall-a", |storage| storage.put_bytes) as usize;
+        assert!((BATCH_BYTES..=2 * BATCH_BYTES).contains(&copied_bytes), "{copied_bytes}");
+        for (id, group) in &old_map.storage_groups {
+            assert_eq!(cluster.get_map().storage_groups[id].current.members, group.current.members);
+        }
+        cut_site_power(cluster, "hall-b");
+        append_batch(file, 2).await;
+        assert_content(client, 3).await;
+    });
+}
+
+#[test]
+fn the_data_of_a_cluster_that_gains_sites_survives_the_loss_of_a_hall() {
+    for storage_count in [3, 6] {
+        run_halls(storage_count, false, async |cluster, client, file| {
+            for index in 0..cluster.configs.nodes.len() {
+                cluster.shut_down_node(index).await;
+                cluster.configs.nodes[index].site = Some(get_site(index).into());
+                cluster.start_nodes([index]).await;
+                let status =
+                    wait_for_status(client, |status| status.nodes[index].site.is_some()).await;
+                assert_ne!(status.health, Health::Healthy);
+                assert_content(client, 1).await;
+            }
+            let status = wait_until_redundant(client).await;
+            assert!(status.sites.iter().all(|site| site.is_loss_survivable));
+            cut_site_power(cluster, "hall-b");
+            append_batch(file, 1).await;
+            assert_content(client, 2).await;
+        });
+    }
+}
+
+#[test]
+fn a_destroyed_hall_is_declared_lost_and_replaced_by_a_new_one() {
+    run_halls(3, true, async |cluster, client, file| {
+        let indexes = list_site_indexes(cluster, "hall-a");
+        let nodes = Vec::from_iter(indexes.iter().map(|&index| cluster.get_node_id(index)));
+        cut_site_power(cluster, "hall-a");
+        append_batch(file, 1).await;
+        for &node in &nodes[1..] {
+            change_node(client, node, NodeChange::DeclareLost).await.unwrap();
+        }
+        cluster
+            .wait_for_map(|map| {
+                let mut groups = map.storage_groups.values();
+                map.excluded_site.is_none()
+                    && groups.all(|group| {
+                        group.scheme == RedundancyScheme::REPLICATED && group.previous.is_empty()
+                    })
+            })
+            .await;
+        append_batch(file, 2).await;
+        let problems = collect_cluster_status(client).await.problems;
+        assert!(
+            problems.iter().any(|text| text.starts_with("The loss of site hall-b can")),
+            "{problems:?}"
+        );
+
+        indexes.iter().for_each(|&index| cluster.wipe_node(index));
+        start_site(cluster, "hall-a").await;
+        wait_until_redundant(client).await;
+        cut_site_power(cluster, "hall-b");
+        assert_content(client, 3).await;
+    });
+}
+
+#[test]
+fn a_storage_node_without_a_site_cannot_join() {
+    run_halls(2, true, async |cluster, _, _| {
+        let (node_count, index) = (cluster.get_map().nodes.len(), cluster.add_node().await);
+        sleep(Duration::from_secs(10)).await;
+        assert_eq!(cluster.get_map().nodes.len(), node_count);
+        cluster.cut_power(index);
+        cluster.configs.nodes[index].site = Some(SITES[0].into());
+        cluster.start_nodes([index]).await;
+        cluster.wait_for_map(|map| map.nodes.len() > node_count).await;
+    });
+}
