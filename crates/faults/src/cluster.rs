@@ -188,6 +188,16 @@ impl Cluster {
         })
     }
 
+    /// Groups grow one at a time, and each is fully redundant before its turn.
+    pub fn wait_for_voter_count(&self, expected: usize) -> anyhow::Result<()> {
+        self.retry_until_recovered(|| {
+            let groups = self.get_status().raft_groups;
+            let mut counts = groups.iter().map(|group| [group.voter_count, group.members.len()]);
+            ensure!(counts.all(|counts| counts == [expected; 2]), "the groups are {groups:?}");
+            Ok(())
+        })
+    }
+
     /// Waits until `piecelog fsck` finds no damage.
     pub fn wait_until_repaired(&self) -> anyhow::Result<()> {
         self.retry_until_recovered(|| run_command(&mut self.cli.create_command("fsck")))

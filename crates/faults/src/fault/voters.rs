@@ -66,6 +66,7 @@ impl Injection<'_> {
             let arguments = format!("settings --log-replicas {voter_count}");
             run_command(&mut self.cluster.cli.create_command(&arguments))?;
             self.kill_node(index)?;
+            self.cluster.wait_for_voter_count(voter_count)?;
             self.cluster.wait_until_redundant()?;
         }
         Ok(())
