@@ -6,17 +6,18 @@ use std::time::Duration;
 
 use anyhow::Result;
 use serde::Serialize;
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::{Instant, sleep_until};
 use twox_hash::XxHash3_64;
 
 use crate::Progress;
-use crate::content::SourceChanged;
+use crate::content::{BLOCK_BYTES, SourceChanged};
 
 /// The number of inodes that are scanned or copied at a time.
-pub const MAX_CONCURRENT_INODES: usize = 32;
-/// The number of transfers of more than one block at a time, which bounds the memory.
+pub const MAX_CONCURRENT_INODES: usize = 128;
+/// These limit the transfers of more than one block, and the others, which bounds the memory.
 const MAX_CONCURRENT_LARGE_TRANSFERS: usize = 4;
+const MAX_CONCURRENT_SMALL_BYTES: usize = 64 << 20;
 
 #[derive(Clone, Debug)]
 pub struct SyncOptions {
@@ -48,7 +49,8 @@ pub struct Pass {
     pub source_name: String,
     /// Random. It makes the names of temporary entries and of objects unique.
     pub nonce: u64,
-    pub large_transfers: Semaphore,
+    large_transfers: Semaphore,
+    small_bytes: Semaphore,
     failures: RefCell<Vec<Failure>>,
     next_read_time: Cell<Instant>,
 }
@@ -61,6 +63,7 @@ impl Pass {
             source_name,
             nonce: rand::random(),
             large_transfers: Semaphore::new(MAX_CONCURRENT_LARGE_TRANSFERS),
+            small_bytes: Semaphore::new(MAX_CONCURRENT_SMALL_BYTES),
             failures: RefCell::default(),
             next_read_time: Instant::now().into(),
         }
@@ -95,6 +98,14 @@ impl Pass {
 
     pub fn into_failures(self) -> Vec<Failure> {
         self.failures.into_inner()
+    }
+
+    /// Waits until a transfer that reads `byte_count` bytes may start.
+    pub async fn admit_transfer(&self, byte_count: u64) -> Result<SemaphorePermit<'_>> {
+        Ok(match byte_count > BLOCK_BYTES {
+            true => self.large_transfers.acquire().await?,
+            false => self.small_bytes.acquire_many(byte_count as u32).await?,
+        })
     }
 
     /// Waits until `max_bytes_per_second` permits a read of `byte_count` bytes.

@@ -1,7 +1,7 @@
 //! Runs the passes from one source to one target.
 
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use serde::Serialize;
@@ -13,7 +13,9 @@ use crate::{Counts, Endpoint, Failure, Progress, SyncOptions};
 
 /// The most passes for a source that keeps changing what a scan has listed.
 const MAX_PASS_COUNT: usize = 3;
-/// A longer TTL than this above the expected one means that the tag was renewed.
+/// The target is checked this often even if the source is unchanged, because others may change it.
+const TARGET_CHECK_INTERVAL: Duration = Duration::from_secs(60);
+/// A TTL that has grown by more than this was renewed.
 const TTL_TOLERANCE_SECONDS: u64 = 1;
 
 #[derive(Clone, Debug, Serialize)]
@@ -35,6 +37,7 @@ pub struct Synchronizer {
     progress: Arc<Progress>,
     /// The tree of the last pass, unless that had a failure.
     applied_tree: Option<Tree>,
+    target_check_time: Instant,
 }
 
 impl Synchronizer {
@@ -50,6 +53,7 @@ impl Synchronizer {
             options,
             progress: Progress::new().into(),
             applied_tree: None,
+            target_check_time: Instant::now(),
         })
     }
 
@@ -57,8 +61,8 @@ impl Synchronizer {
         self.progress.clone()
     }
 
-    /// Copies the current state of the source. It skips the target if the source has not changed
-    /// since the last call.
+    /// Copies the current state of the source. It usually skips the target if the source has not
+    /// changed since the last call.
     pub async fn synchronize(&mut self) -> Result<Report> {
         let mut result = self.run_pass().await;
         for _ in 1..MAX_PASS_COUNT {
@@ -82,7 +86,10 @@ impl Synchronizer {
         let pass = Pass::new(self.options.clone(), self.progress.clone(), source_name.clone());
         let tree = self.source.scan_tree(&pass).await;
         let tree = tree.with_context(|| format!("cannot read the source {source_name}"))?;
-        if !self.applied_tree.take().is_some_and(|applied| is_same_tree(applied, &tree)) {
+        let is_unchanged =
+            self.applied_tree.take().is_some_and(|applied| is_same_tree(applied, &tree));
+        if !is_unchanged || self.target_check_time.elapsed() > TARGET_CHECK_INTERVAL {
+            self.target_check_time = start_time;
             let result = self.target.apply_tree(&pass, &*self.source, &tree).await;
             result.with_context(|| format!("cannot update the target {target_name}"))?;
         }

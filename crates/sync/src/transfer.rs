@@ -16,7 +16,7 @@ use futures::{FutureExt, StreamExt, TryStreamExt, future, stream};
 use twox_hash::XxHash3_64;
 
 pub use self::plan::{Base, Plan};
-use crate::content::{BLOCK_BYTES, Content, Patch, Writer, list_patch_ranges};
+use crate::content::{Content, Patch, Writer, list_patch_ranges};
 use crate::pass::Pass;
 
 /// The number of blocks in each stage of one transfer: reading, writing and verifying.
@@ -33,10 +33,7 @@ struct Digest {
 pub async fn run_transfer(pass: &Pass, plan: Plan, writer: &dyn Writer) -> Result<()> {
     let (plan, size) = (Arc::new(plan.clone()), plan.source.get_size());
     pass.progress.update_counts(|counts| counts.planned_bytes += plan.count_bytes());
-    let _permit = match plan.count_bytes() > BLOCK_BYTES {
-        true => Some(pass.large_transfers.acquire().await?),
-        false => None,
-    };
+    let _permit = pass.admit_transfer(plan.count_bytes()).await?;
     let checkpoint_bytes = writer.supports_checkpoints().then_some(pass.options.checkpoint_bytes);
     let reads = stream::iter(plan.list_blocks()).map(|ranges| read_block(pass, &plan, ranges));
     let mut blocks = pin!(reads.buffered(MAX_CONCURRENT_BLOCKS));

@@ -8,6 +8,7 @@ import subprocess
 from pathlib import Path
 
 import pytest
+import trustme
 from cluster_fixtures import Cluster, wait_until
 from sync_support import BUCKET, S3_KEYS, Route, S3Server, Sync
 
@@ -32,6 +33,7 @@ def s3_ports():
     """The port of each option of SeaweedFS. Its bound socket keeps other tests from taking it."""
     services = ["master", "volume", "filer", "s3"]
     names = [f"{service}.port{suffix}" for service in services for suffix in ["", ".grpc"]]
+    names.append("s3.port.https")
     sockets = {name: socket.socket() for name in names}
     for reservation in sockets.values():
         reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
@@ -52,6 +54,11 @@ def s3_server(tmp_path_factory, s3_ports):
     credentials = dict(zip(["accessKey", "secretKey"], S3_KEYS.values(), strict=True))
     identity = {"name": "test", "credentials": [credentials], "actions": ["Admin"]}
     (directory / "s3.json").write_text(json.dumps({"identities": [identity]}))
+    authority = trustme.CA()
+    authority.cert_pem.write_to_path(directory / "ca.pem")
+    authority.issue_cert("127.0.0.1").private_key_and_cert_chain_pem.write_to_path(
+        directory / "s3.pem"
+    )
     options = {
         "dir": ".",
         "ip": "127.0.0.1",
@@ -63,6 +70,8 @@ def s3_server(tmp_path_factory, s3_ports):
         "filer.localSocket": "filer.sock",
         "s3": "true",
         "s3.config": "s3.json",
+        "s3.cert.file": "s3.pem",
+        "s3.key.file": "s3.pem",
         "s3.port.iceberg": 0,
         "s3.localSocket": "s3.sock",
     }
@@ -71,7 +80,7 @@ def s3_server(tmp_path_factory, s3_ports):
     with (directory / "log").open("w") as log:
         process = subprocess.Popen(command, cwd=directory, env=environment, stderr=log, stdout=log)
     try:
-        server = S3Server(f"http://127.0.0.1:{s3_ports['s3.port']}")
+        server = S3Server(f"http://127.0.0.1:{s3_ports['s3.port']}", directory / "ca.pem")
         wait_until(lambda: server.send_request("PUT", BUCKET, check=False) is not None, 120)
         wait_until(lambda: server.send_request("PUT", f"{BUCKET}/x", b"x", check=False) is not None)
         yield server

@@ -58,8 +58,8 @@ class Route:
 
 
 class S3Server:
-    def __init__(self, endpoint):
-        self.endpoint = endpoint
+    def __init__(self, endpoint, ca_path):
+        self.endpoint, self.ca_path = endpoint, ca_path
 
     def send_request(self, method, path, data=None, check=True):
         """Returns the body, or None after a failure."""

@@ -7,6 +7,7 @@ import re
 import signal
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
 import requests
@@ -223,6 +224,43 @@ def test_reader_token_suffices_for_a_source(sync, cluster, client, directory, tm
         file.write(offset, b"data")
         sync.run(directory, f"file://{tmp_path}/target", "--source-config", config)
     assert (tmp_path / "target/grid").read_bytes() == file.read().data
+
+
+def test_s3_certificate_is_verified(sync, s3_url, s3_server, s3_ports, client, directory):
+    client.create(f"{directory}/grid").write(0, b"data")
+    sync.environment["AWS_ENDPOINT_URL"] = f"https://127.0.0.1:{s3_ports['s3.port.https']}"
+    sync.assert_failure("certificate", directory, s3_url)
+    sync.environment["SSL_CERT_FILE"] = str(s3_server.ca_path)
+    assert sync.run(directory, s3_url)["verified_bytes"] == 4
+
+
+def test_file_that_moves_during_the_scans_is_not_removed(sync, client, second_client, directory):
+    paths, stop = [f"{directory}/grid", f"{directory}/a/b/c/d/e/f/grid"], threading.Event()
+    client.create(paths[1]).write(0, b"data")
+    sync.run(directory, directory)
+
+    def move_until_stopped():
+        while not stop.is_set():
+            paths.reverse()
+            client.rename(*paths)
+
+    with ThreadPoolExecutor() as executor:
+        mover = executor.submit(move_until_stopped)
+        try:
+            for _ in range(20):
+                sync.start(directory, directory, "--delete").wait()
+                assert "file" in list_paths(second_client, directory).values()
+        finally:
+            stop.set()
+        mover.result()
+
+
+def test_archive_of_format_version_1_is_restored(sync, second_client, directory):
+    sync.run(f"file://{Path(__file__).with_name('archive-1')}", directory)
+    contents = [
+        second_client.pin(f"{directory}{path}").read() for path in ["@step-1/grid", "/grid@final"]
+    ]
+    assert contents == [b"first".ljust(100_000, b"\0"), b"first".ljust(99_995, b"\0") + b"final"]
 
 
 def test_s3_archive_frees_unused_objects(sync, s3_url, s3_server, client, directory):

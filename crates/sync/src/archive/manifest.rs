@@ -164,3 +164,20 @@ impl Layer {
         self.ranges.iter().map(|range| range.end - range.start).sum()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::tree::{Kind, Node};
+
+    #[test]
+    fn manifest_with_a_valid_checksum_cannot_name_a_path_outside() {
+        let (mut manifest, kind) = (Manifest::default(), Kind::Directory(Default::default()));
+        let node = Node { kind, attributes: Default::default() };
+        manifest.tree.insert_entry("", Identity::new(0, 0), &node);
+        assert_eq!(Manifest::decode(&manifest.encode().unwrap()).unwrap(), manifest);
+        manifest.tree.insert_entry("..", Identity::new(0, 1), &node);
+        let error = Manifest::decode(&manifest.encode().unwrap()).unwrap_err();
+        assert!(error.to_string().contains("\"..\" component"), "{error}");
+    }
+}

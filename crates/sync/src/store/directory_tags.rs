@@ -13,7 +13,7 @@ use piecelog_proto::namespace::NamespaceChange;
 
 use super::locate_entry;
 use super::marker::{Marker, hash_tag_name};
-use super::scan::InodeState;
+use super::scan::{InodeState, list_entries};
 use super::target::StoreMirror;
 use crate::content::Source;
 use crate::mirror::{Mirror, OVERWRITE_HINT, Removals, update_mirror};
@@ -174,14 +174,16 @@ impl<'a> Replay<'a> {
         let removals = Removals { exact_directories: &[path], final_tree: Some(self.tree) };
         update_mirror(pass, self.source, &tree, &mirror, entries, removals).await;
         ensure!(pass.count_failures() == failure_count, "one of its entries was not copied");
-        let scan = StoreMirror::scan(pass, self.client, self.top, path).await?;
-        let remaining = scan.inodes.keys().find(|entry_path| {
+        let is_related =
+            async |other: &str, _| Ok(is_within(other, path) || is_within(path, other));
+        let inodes = list_entries(pass, self.client, self.top, is_related).await?;
+        let remaining = inodes.keys().find(|entry_path| {
             is_compared(entry_path, path) && !tree.entries.contains_key(*entry_path)
         });
         if let Some(entry_path) = remaining {
             bail!("the target has {entry_path:?}, which the tag lacks; --delete removes its tags");
         }
-        let inode = scan.inodes.get(*path).context("the directory was removed during the copy")?.id;
+        let inode = inodes.get(*path).context("the directory was removed during the copy")?.id;
         let key = self.add_tag(inode, missing).await?;
         if let Err(error) = self.verify_tag(key, &tagged).await {
             self.client.remove_directory_tag_at(inode.into(), name).await?;

@@ -1,11 +1,16 @@
 //! Lists a tree of a store, and fetches what the listing lacks of each inode.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use anyhow::Result;
 use futures::{StreamExt, TryStreamExt, stream};
-use piecelog_client::{Client, EntryKind, ErrorKind, FileStatus, Inode, InodeId, Tag};
-use piecelog_proto::namespace::InodeDetails;
+use piecelog_client::{
+    Client, EntryKind, Error, ErrorKind, FileStatus, GroupId, Inode, InodeChange, InodeId, Tag,
+    WatchResult,
+};
+use piecelog_proto::namespace::{InodeDetails, WatchNamespace};
+use tokio::time::Instant;
 
 use crate::pass::{MAX_CONCURRENT_INODES, Pass};
 use crate::tree::{Kind, join_path};
@@ -52,6 +57,42 @@ pub async fn list_entries(
         }
     }
     Ok(entries)
+}
+
+/// Returns whether `entries`, listed after `revision`, lack an older inode that has moved between
+/// two of their directories. The answer is no if the feed has discarded the events.
+pub async fn has_missed_rename(
+    client: &Client,
+    entries: &BTreeMap<String, Inode>,
+    mut revision: u64,
+) -> Result<bool> {
+    let mut known = BTreeSet::from_iter(entries.values().map(|inode| inode.id));
+    let (end_revision, deadline) =
+        (client.get_namespace_revision().await?, Instant::now() + client.options().timeout);
+    while revision < end_revision {
+        let request = WatchNamespace { after_revision: revision, poll_timeout: Duration::ZERO };
+        let result = client.router().call_group(GroupId::ROOT, &request, deadline).await;
+        let WatchResult::Events { events, revision: next_revision } =
+            result.map_err(Error::from)?
+        else {
+            break;
+        };
+        for event in events {
+            match event.change {
+                InodeChange::Linked(_) => _ = known.insert(event.inode),
+                InodeChange::Moved { source, target }
+                    if known.contains(&source.directory)
+                        && known.contains(&target.directory)
+                        && !known.contains(&event.inode) =>
+                {
+                    return Ok(true);
+                }
+                _ => {}
+            }
+        }
+        revision = next_revision;
+    }
+    Ok(false)
 }
 
 /// Returns the state of each inode in `entries` that still exists.

@@ -17,7 +17,7 @@ use piecelog_proto::path::is_temporary_name;
 use super::content::select_version;
 use super::directory_tags::{list_directory_tags, list_tagged_entries};
 use super::marker::MARKER_NAME;
-use super::scan::{InodeState, fetch_states, list_entries};
+use super::scan::{InodeState, fetch_states, has_missed_rename, list_entries};
 use super::{get_cluster_id, look_up_directory};
 use crate::content::{Content, Source, SourceChanged};
 use crate::pass::{MAX_CONCURRENT_INODES, Pass};
@@ -27,6 +27,8 @@ use crate::tree::{
 
 /// A scan pins each file that was written within this time, because its version may expire before the copy.
 const ACTIVE_FILE_AGE: Duration = Duration::from_secs(60);
+/// The most listings of a scan that renames overtake.
+const MAX_LISTING_COUNT: usize = 3;
 
 pub struct StoreSource {
     client: Client,
@@ -79,7 +81,19 @@ impl Source for StoreSource {
             directory_tags.borrow_mut().insert(directory, Tags::from_iter(tags));
             Ok(true)
         };
-        let mut entries = list_entries(pass, &self.client, top, enter_directory).await?;
+        let mut attempt_count = 0;
+        let mut entries = loop {
+            let revision = self.client.get_namespace_revision().await?;
+            let entries = list_entries(pass, &self.client, top, &enter_directory).await?;
+            attempt_count += 1;
+            if !has_missed_rename(&self.client, &entries, revision).await? {
+                break entries;
+            } else if attempt_count == MAX_LISTING_COUNT {
+                // The failure keeps the pass from removing the copy of the missed inode.
+                pass.record_failure("", &SourceChanged::default().into());
+                break entries;
+            }
+        };
         entries.retain(|path, inode| is_copied_entry(path, inode));
         let mut states = fetch_states(pass, &self.client, entries.iter()).await?;
         let pins = stream::iter(states.values_mut()).map(|state| self.pin_active_file(state));

@@ -58,7 +58,7 @@ pub struct StoreMirror<'a> {
     /// Whether the nodes of the update have all their tags, which those of a replay do not.
     removes_tags: bool,
     /// The entries at the time of the scan, and the states of those that may have a marker.
-    pub inodes: BTreeMap<String, Inode>,
+    inodes: BTreeMap<String, Inode>,
     states: BTreeMap<Identity, InodeState>,
 }
 

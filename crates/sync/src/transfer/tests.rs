@@ -6,7 +6,7 @@ use async_trait::async_trait;
 use proptest::prelude::*;
 
 use super::*;
-use crate::content::{PAGE_BYTES, Ranges};
+use crate::content::{BLOCK_BYTES, PAGE_BYTES, Ranges};
 use crate::{Progress, SyncOptions};
 
 struct MemoryContent {
