@@ -20,6 +20,7 @@ Each entry has a problem, the options with their numbers, and the choice.
 - [The commit path](decisions/commit-path.md)
 - [One rule for compaction](decisions/compaction-rule.md)
 - [Compaction](decisions/compaction.md)
+- [Copying trees between stores, directories and S3](decisions/sync.md)
 - [Conclusive checks of histories](decisions/conclusive-checks.md)
 - [Releasing the dead parts of pieces](decisions/dead-chunks.md)
 - [Detours to an unreachable leader](decisions/detours.md)
