@@ -141,7 +141,9 @@ impl SealPlanner {
             self.visits.remove(&visit);
             self.visit_times.remove(&id);
             self.shared_blocks.remove_file(id);
-            let Some(file) = snapshot.files.get(&id).filter(|file| !file.is_deleted) else {
+            let file = snapshot.files.get(&id);
+            let Some(file) = file.filter(|file| !file.is_deleted || file.versions.has_holds())
+            else {
                 continue;
             };
             let mut visit = FileVisit::new(snapshot, round, (id, file), self.block_bytes);

@@ -86,20 +86,12 @@ impl<'a> FileVisit<'a> {
         let last_write_ms = blocks.iter().map(|(_, block)| block.last_write_ms).max().unwrap_or(0);
         self.item_count += blocks.len();
         for &(index, block) in blocks.iter().filter(|(_, block)| !block.is_usage_outdated()) {
-            // Blocks that become cold together share their pieces, so each waits for the others.
-            let min_age_ms = self.round.min_age_ms;
-            let start_ms = last_write_ms.min(block.last_write_ms.saturating_add(min_age_ms));
-            let is_cold = self.check_age(start_ms, min_age_ms);
-            let is_idle = is_cold
-                || (!block.is_fragmented()
-                    && self.check_age(block.last_write_ms, self.round.get_unfragmented_age_ms()));
-            let mut needs_rewrite = self.plan_holds((index, block), is_cold, shared, &mut rewrites);
-            if is_idle {
-                needs_rewrite |= self.plan_latest((index, block), is_cold, shared, &mut rewrites);
-                if !needs_rewrite && block.is_sealable() {
-                    sealed_blocks |= 1 << locate_block(index).1;
-                    entry_count += block.count_entries();
-                }
+            // A deleted file accepts no image, but a directory tag may keep it for long.
+            let is_final = self.file.is_deleted
+                || self.plan_rewrites((index, block), last_write_ms, shared, &mut rewrites);
+            if is_final && block.is_sealable() {
+                sealed_blocks |= 1 << locate_block(index).1;
+                entry_count += block.count_entries();
             }
         }
         let max_version = self.file.versions.get_latest();
@@ -122,6 +114,27 @@ impl<'a> FileVisit<'a> {
                 byte_count,
             },
         ));
+    }
+
+    /// Returns whether the block is idle and needs no rewrite. `last_write_ms` is that of its extent.
+    fn plan_rewrites(
+        &mut self,
+        (index, block): (u64, &Block),
+        last_write_ms: u64,
+        shared: &mut SharedBlocks,
+        rewrites: &mut Rewrites,
+    ) -> bool {
+        // Blocks that become cold together share their pieces, so each waits for the others.
+        let min_age_ms = self.round.min_age_ms;
+        let start_ms = last_write_ms.min(block.last_write_ms.saturating_add(min_age_ms));
+        let is_cold = self.check_age(start_ms, min_age_ms);
+        let is_idle = is_cold
+            || (!block.is_fragmented()
+                && self.check_age(block.last_write_ms, self.round.get_unfragmented_age_ms()));
+        let holds_need_rewrite = self.plan_holds((index, block), is_cold, shared, rewrites);
+        is_idle
+            && !self.plan_latest((index, block), is_cold, shared, rewrites)
+            && !holds_need_rewrite
     }
 
     fn describe_version(&mut self, block: &Block, version: Version) -> VersionData {

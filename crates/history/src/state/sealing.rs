@@ -25,7 +25,7 @@ impl LogState {
 
     /// Returns those of the blocks that are still unsealed and unchanged.
     pub fn select_cold_blocks(&self, cold: ColdBlocks) -> BlockMask {
-        self.get_file(cold.file).map_or(0, |file| {
+        self.files.get(&cold.file).map_or(0, |file| {
             file.index.select_unchanged_blocks(cold.extent_index, cold.blocks, cold.max_version)
         })
     }

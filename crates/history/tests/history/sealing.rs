@@ -119,6 +119,23 @@ fn small_writes_are_rewritten_once_they_are_cold() {
 }
 
 #[test]
+fn a_deleted_file_is_sealed_again_while_a_directory_tag_holds_it() {
+    let mut harness = Harness::default();
+    write_file(&mut harness, WRITE_BYTES);
+    wait_and_seal(&mut harness);
+    harness.apply(Command::HoldVersions { tree: Version(1), files: vec![FILE.id] }).unwrap();
+    harness.apply(Command::DeleteFiles { files: FILE.id..=FILE.id }).unwrap();
+    assert_eq!(wait_and_seal(&mut harness), 0);
+    let status = harness.state.get_status();
+    assert_eq!((status.sealed_bytes, status.live_piece_bytes), (FILE_BYTES, FILE_BYTES));
+    assert!(status.charged_index_bytes <= 4 * MAX_INDEX_BYTES, "{status:?}");
+    harness.apply(Command::EndTrees { trees: 1..=1 }).unwrap();
+    harness.expire_history();
+    let status = harness.state.get_status();
+    assert_eq!((status.live_piece_count, status.index_bytes), (0, 0));
+}
+
+#[test]
 fn blocks_that_are_overwritten_again_and_again_are_not_rewritten() {
     let mut harness = Harness::default();
     for _ in 0..4 {
