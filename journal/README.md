@@ -25,6 +25,7 @@ Each entry has a problem, the options with their numbers, and the choice.
 - [Releasing the dead parts of pieces](decisions/dead-chunks.md)
 - [Detours to an unreachable leader](decisions/detours.md)
 - [Requests during an election or an overload](decisions/leader-watches.md)
+- [Directory tags](decisions/directory-tags.md)
 - [Erasure coding: the code and the client](decisions/erasure-coding.md)
 - [Event loops, and one buffer per thread](decisions/event-loops.md)
 - [The MPI-IO layer, and xarray URLs](decisions/mpi-io-layer.md)

@@ -1,0 +1,41 @@
+# Directory tags
+
+## Problem
+
+A step of a forecast, a Zarr store and a set of restart tiles are directories. With a tag on each of eight files, 55 of 82 reads through
+`NAME@step-*` mixed steps. A tag of a tree must reflect all acknowledged writes, appear whole or not at all, leak nothing, and take under 1 s for
+10,000 files without delaying a writer by more than 10 ms. The files lie in many log groups, and no clock or transaction spans those.
+
+## Design
+
+The root leader copies the persistent directory tree in constant time, has each log group hold the latest versions in commands of 256 files, logs the
+entries, and publishes the tag with one command. The entries are those of one instant. The versions are from that instant or later in the call.
+
+| Question | Option | Verdict |
+|---|---|---|
+| Versions of one instant | Pause all log groups at a barrier | Rejected without a measurement: one slow group stalls all writers. A collective tag gives a complete step without it |
+| A file is replaced before its hold | Copy the tree again, until no file has changed | Never ends for a writer that renames all the time. Mixing names of two copies can lose a renamed file, or show a half-written one under its final name |
+| | Block renames in the tree | Delays such writers by the whole call |
+| | **The leader holds the file just before it deletes it** | One more log command for that removal, and no replicated state, because a new leader begins a new draft |
+| Entries in the root | Keep the persistent copy | Free in memory, but a snapshot loses the sharing |
+| | Rows with a range of tags | Smallest for sparse changes, but each removal of a tag needs a collection of rows |
+| | **Compressed chunks of about 64 entries, cut by a hash of the key** | `apply` compares bytes, and a removal lowers reference counts. An unchanged tree adds 8 bytes per chunk. A lookup decodes one chunk |
+| Release of the holds | An intent for each tag and group | Lost with the root's last commands in `node recover` |
+| | **The leader repeats the set of all ended versions** | The same request serves removals, failures, failovers and both kinds of recovery, and is the tombstone against delayed holds |
+| Collective tags | The barrier of a hidden file in a log group | The ranks would need a second agreement on the result |
+| | **Ranks poll the root leader** | A rank that is silent for the lease timeout counts as dead |
+| Removal of a tagged directory | Ends its tags, as for a file | `rm -r` would destroy what the tags protect |
+| | **Refused**, like a directory with snapshots in CephFS | |
+
+A log replica keeps one map entry for each file of each tag, shared or not. The limit of 16,777,216 entries bounds that.
+
+`clone` and `restore` run in the client, with the existing operations on single entries. They are therefore not atomic. A server-side version would need
+a second kind of draft that creates histories, and could still not restore files of several groups at one instant.
+
+## Wrong guesses
+
+- A hold that survives deletion seemed to be just a pin. But the deletion unseals all blocks, and sealing skipped deleted files, because pins are short.
+  A tagged tree whose live files were removed kept its unsealed index. Such files are now sealed as they are, without rewrites.
+- fsspec reports a missing tag as `FileNotFoundError`. For a file inside a directory tag, Zarr would then return fill values once the tag expires, so that error is not converted.
+- fsspec's `glob` lists the parent of the first component with a `*`, and never found `DIRECTORY@step-*`. It now resolves the pattern first, which also gives all matches one step.
+- The first client parsed every path with an `@` as a possible directory tag, and so refused `NAME@1` for a name of 255 bytes.
