@@ -4,13 +4,14 @@ use std::cell::Cell;
 use std::time::Duration;
 
 use futures::future::join_all;
-use piecelog_client::{Client, TaggedTree, VersionSelector};
+use piecelog_client::{BufferedFile, Client, TaggedTree, VersionSelector};
 use piecelog_proto::ErrorKind;
 use tokio::time::{Instant, sleep};
 
 use crate::directory_tags::{count_stored_files, read_path, run_tag_scenario, write_text};
 use crate::fixture::TestCluster;
 use crate::intents::find_root_leader;
+use crate::lock_holders::{block_links, connect_machine};
 use crate::log_service::create_tag;
 use crate::recovery::list_node_ids;
 
@@ -168,39 +169,45 @@ fn tags_survive_lost_responses_at_each_step() {
     check_tags_under_faults(4);
 }
 
-/// A large tree takes several commands in each log group, so the later files are replaced before theirs.
+/// The recall of a silent writer's delegation delays the holds of its log group.
 #[test]
 fn a_file_that_is_replaced_during_a_tag_stays_in_it() {
-    run_tag_scenario(1, 3, async |_, client| {
-        for batch in 0..40 {
-            join_all((0..128).map(async |index| {
-                client.create(&format!("/run/many/{batch}-{index}"), false).await.unwrap()
-            }))
-            .await;
+    run_tag_scenario(1, 3, async |cluster, client| {
+        for index in 0..FILE_COUNT {
+            write_text(client, &format!("/run/{index}"), "old").await;
+            write_text(client, &format!("/staging/{index}"), "new").await;
         }
-        let (counters, is_running) = (Counters::default(), Cell::new(true));
-        join_all(
-            (0..FILE_COUNT)
-                .map(async |index| advance_file(client, index, &counters).await.unwrap()),
-        )
-        .await;
-        let writers = (0..FILE_COUNT).map(async |index| {
-            while is_running.get() {
-                advance_file(client, index, &counters).await.unwrap();
+        let (writer, machine) = connect_machine(cluster, "writer").await;
+        let mut buffered_files = Vec::new();
+        for index in 0..FILE_COUNT {
+            let file = writer.create(&format!("/run/buffered-{index}"), false).await.unwrap();
+            buffered_files.push((BufferedFile::new(&file, |_| {}), file));
+        }
+        let write_twice = buffered_files.iter().map(async |(buffered, file)| {
+            for _ in 0..2 {
+                buffered.write_chunks(file, None, &["a".into()]).await.unwrap();
             }
         });
-        let add_tags = async {
-            for step in 0..10 {
-                client
-                    .add_directory_tag("/run", create_tag(&format!("step-{step}")))
-                    .await
-                    .unwrap();
-                let tree = client.open_tree("/run", VersionSelector::Latest).await.unwrap();
-                assert!(read_counters(&tree).await.iter().all(|&counter| counter > 0));
-            }
-            is_running.set(false);
-        };
-        tokio::join!(biased; join_all(writers), add_tags);
+        join_all(write_twice).await;
+        block_links(cluster, &machine, true, true);
+        let renames = (0..FILE_COUNT).map(async |index| {
+            sleep(Duration::from_millis(100)).await;
+            let start_time = Instant::now();
+            client
+                .rename(&format!("/staging/{index}"), &format!("/run/{index}"), true)
+                .await
+                .unwrap();
+            assert!(
+                start_time.elapsed() < Duration::from_millis(300),
+                "the tag has delayed a rename"
+            );
+        });
+        let add = client.add_directory_tag("/run", create_tag("step"));
+        tokio::join!(biased; add, join_all(renames)).0.unwrap();
+        for index in 0..FILE_COUNT {
+            assert_eq!(read_path(client, &format!("/run@step/{index}")).await.unwrap(), "old");
+        }
+        machine.kill_process();
     });
 }
 
