@@ -38,4 +38,6 @@ a second kind of draft that creates histories, and could still not restore files
   A tagged tree whose live files were removed kept its unsealed index. Such files are now sealed as they are, without rewrites.
 - fsspec reports a missing tag as `FileNotFoundError`. For a file inside a directory tag, Zarr would then return fill values once the tag expires, so that error is not converted.
 - fsspec's `glob` lists the parent of the first component with a `*`, and never found `DIRECTORY@step-*`. It now resolves the pattern first, which also gives all matches one step.
+- The first test of a replacement during a tag used a large tree and busy writers, and passed without the hold before the deletion. A planted bug showed that.
+  The test now delays the holds with the delegation of a silent writer.
 - The first client parsed every path with an `@` as a possible directory tag, and so refused `NAME@1` for a name of 255 bytes.

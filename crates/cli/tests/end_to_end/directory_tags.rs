@@ -45,6 +45,8 @@ fn a_directory_tag_is_read_compared_cloned_and_restored() {
     assert_eq!(ranges, json!([{ "offset": 0, "length": 1 }]));
     cli.assert_failure("put - /run@step-1/tiles/0", 1, "read-only");
     cli.assert_failure("read /run@step-3/tiles/0", 1, "step-3");
+    cli.assert_failure("read /run@step-1/tiles", 1, r#"tag "step-1", "/tiles" is a directory"#);
+    cli.assert_failure("tag add /run@step-1 other", 1, "only a live directory has tags");
     cli.run("fsck");
 
     cli.run("clone /run@step-1 /copies/");

@@ -7,7 +7,7 @@ use piecelog_proto::directory_tags::{
 };
 use piecelog_proto::log::{FileStatus, VersionSelector};
 use piecelog_proto::namespace::{EntryKey, Location};
-use piecelog_proto::{FileKey, GroupId, InodeId, Result, Version, format_error};
+use piecelog_proto::{Error, FileKey, GroupId, InodeId, Result, Version, format_error};
 
 use super::join_paths;
 use super::tags::require_tree;
@@ -107,7 +107,9 @@ impl TaggedTree {
     /// Returns the file at the top, and its tagged version.
     pub fn get_file_version(&self) -> Result<(FileKey, Version)> {
         let location = Location::parse(&format!("/{}", self.top_path()))?;
-        let key = get_file_key(&location, self.top().inode)?;
+        let key = get_file_key(&location, self.top().inode).map_err(|error| {
+            Error::new(error.kind, format!("in the directory tag {:?}, {error}", self.tag().name))
+        })?;
         Ok((key, self.top().content.expect("a tagged file has content").version))
     }
 

@@ -351,6 +351,10 @@ impl Namespace {
         if let Some(scope) = caller.as_ref().and_then(|caller| caller.scope.as_ref()) {
             self.tree.restrict(scope).check_tags(&location, true)?;
         }
+        require!(
+            self.find_tagged_directory(&location).is_none(),
+            "{location} has a selector, but only a live directory has tags"
+        );
         let inode = self.tree.get_inode(&location)?;
         require_directory(&inode, &location)?;
         let tags = &mut self.directory_tags;
