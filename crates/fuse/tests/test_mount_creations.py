@@ -32,3 +32,11 @@ def test_new_file_survives_its_removal_while_the_mount_is_paused(start_mount, cl
             client.remove(f"{directory}/run/scratch")
         stream.write(b"data")
         assert (os.pread(stream.fileno(), 9, 0), os.fstat(stream.fileno()).st_nlink) == (b"data", 0)
+
+
+def test_first_fstat_of_a_new_file_reflects_a_completed_write(path, client, directory):
+    descriptor = os.open(path.with_name("new"), os.O_CREAT | os.O_EXCL | os.O_WRONLY)
+    client.open(f"{directory}/new").append(b"data")
+    size = os.fstat(descriptor).st_size
+    os.close(descriptor)
+    assert size == 4

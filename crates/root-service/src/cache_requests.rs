@@ -167,7 +167,12 @@ impl RootService {
         }
         if let EntrySelection::Name(name) = selection {
             let child = find_child(tree, &EntryKey::new(id, &name), peer);
-            fill.entries.extend(child.map(|child| (name, child)));
+            fill.entries.extend(child.map(|child| (name.clone(), child)));
+            if child.is_some() && is_listable(tree, &inode.inode, peer) {
+                // Programs such as `rm` and `cp` continue in the order of the listing.
+                let request = ListDirectory { start_after: name, ..request };
+                fill.entries.extend(list_directory(tree, &request, max_count, peer)?.entries);
+            }
         }
         Ok(fill)
     }

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use futures::future::OptionFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use piecelog_namespace::{Creation, Intent, NamespaceCommand, SPARE_FILE_TTL_MS, SpareOrder};
@@ -11,6 +12,7 @@ use piecelog_proto::publication::{CloseTags, FindUntaggedFiles, UntaggedFile};
 use piecelog_proto::{ErrorKind, FileKey, RpcError};
 use piecelog_raft::Replica;
 use piecelog_service::NodeContext;
+use tokio::time::{Instant, sleep_until};
 
 use super::machine::RootCommand;
 use super::{RootMachine, RootService};
@@ -18,13 +20,34 @@ use super::{RootMachine, RootService};
 /// The limit is per log group, so that an unavailable group delays no other.
 const MAX_RUNNING_INTENTS_PER_GROUP: usize = 64;
 const RETRY_DELAY: Duration = Duration::from_millis(100);
+/// While no request waits for an intent, they start together at this interval. Their commits then share
+/// the writes of the logs, instead of each delaying the next change of a sequential client.
+const BATCH_INTERVAL: Duration = Duration::from_millis(20);
 
 pub(super) async fn drive_intents(service: &RootService, replica: &Replica<RootMachine>) {
     let mut applied_index = replica.watch_applied_index();
     let mut running_files = BTreeSet::new();
     let mut attempts = FuturesUnordered::new();
+    let mut waiter_count = service.intent_waiter_count.subscribe();
+    // It is present while an intent may be due.
+    let mut batch_time = Some(Instant::now());
+    let has_backlog = |state: &RootMachine| {
+        let mut groups = state.membership.map.list_log_groups();
+        groups.any(|group| {
+            state.namespace.list_intents(group).nth(MAX_RUNNING_INTENTS_PER_GROUP).is_some()
+        })
+    };
     loop {
-        for (file, intent) in select_intents(&replica.read_state(), &mut running_files) {
+        let is_due = *waiter_count.borrow_and_update() > 0
+            || batch_time.is_some_and(|time| time <= Instant::now())
+            || has_backlog(&replica.read_state());
+        let intents = match is_due {
+            true => select_intents(&replica.read_state(), &mut running_files),
+            false => Vec::new(),
+        };
+        batch_time =
+            (!is_due).then(|| batch_time.unwrap_or_else(|| Instant::now() + BATCH_INTERVAL));
+        for (file, intent) in intents {
             attempts.push(async move {
                 if let Err(error) = execute_intent(service, replica, file, intent).await {
                     tracing::debug!(%error, ?file, "an intent will be repeated");
@@ -37,12 +60,29 @@ pub(super) async fn drive_intents(service: &RootService, replica: &Replica<RootM
             biased;
             Some(file) = attempts.next() => Some(file),
             Ok(()) = applied_index.changed() => None,
-            else => return,
+            Ok(()) = waiter_count.changed() => None,
+            Some(()) = OptionFuture::from(batch_time.map(sleep_until)) => None,
         };
         while let Some(file) = finished_file {
             running_files.remove(&file);
             finished_file = attempts.next().now_or_never().flatten();
         }
+    }
+}
+
+/// Makes all intents start at once until it is dropped.
+pub(super) struct IntentWaiter<'a>(&'a RootService);
+
+impl<'a> IntentWaiter<'a> {
+    pub(super) fn new(service: &'a RootService) -> Self {
+        service.intent_waiter_count.send_modify(|count| *count += 1);
+        Self(service)
+    }
+}
+
+impl Drop for IntentWaiter<'_> {
+    fn drop(&mut self) {
+        self.0.intent_waiter_count.send_modify(|count| *count -= 1);
     }
 }
 

@@ -95,6 +95,7 @@ pub struct RootService {
     /// For how long the log disk of each node has hung.
     log_disk_timers: IdleTimers<NodeId>,
     holder_timers: IdleTimers<u64>,
+    intent_waiter_count: tokio::sync::watch::Sender<usize>,
     recorded_renames: rename_order::RecordedRenames,
     version_hints: version_hints::VersionHints,
     storage_batches: storage_batches::StorageBatches,
@@ -128,6 +129,7 @@ impl RootService {
             node_timers: IdleTimers::default(),
             disk_timers: IdleTimers::default(),
             holder_timers: IdleTimers::default(),
+            intent_waiter_count: Default::default(),
             recorded_renames: Default::default(),
             version_hints: Default::default(),
             storage_batches: Default::default(),

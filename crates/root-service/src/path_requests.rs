@@ -20,6 +20,7 @@ use piecelog_rpc::{Peer, Responder, Router};
 use piecelog_service::feature_level::require_migrated_state;
 
 use super::cache_requests::list_dependencies;
+use super::intents::IntentWaiter;
 use super::machine::{RootCommand, RootOutput};
 use super::{RootService, restricted_queries};
 
@@ -320,7 +321,9 @@ impl RootService {
     async fn wait_until(&self, condition: impl Fn(&Namespace) -> bool) -> Result<(), RpcError> {
         let mut applied_index = self.get_replica()?.watch_applied_index();
         let deadline = tokio::time::Instant::now() + INTENT_TIMEOUT;
+        let mut waiter = None;
         while !self.read_namespace(&condition)? {
+            waiter.get_or_insert_with(|| IntentWaiter::new(self));
             let Ok(Ok(())) = tokio::time::timeout_at(deadline, applied_index.changed()).await
             else {
                 return Err(RpcError::Interrupted("the file's log group has not answered".into()));

@@ -43,6 +43,12 @@ impl Dispatcher {
                 build_attributes(&node, Default::default()),
             ));
         }
+        if node.creating_thread_id == Some(thread_id) {
+            // The kernel checks the permissions within the same `open`, so the new state is recent enough.
+            self.kernel.nodes.lock().get_node(number)?.creating_thread_id = None;
+            let attributes = build_attributes(&node, node.reported_status.unwrap_or_default());
+            return Ok(AttrResponse::new(Duration::ZERO, attributes));
+        }
         let open_file = OpenFile::from_node(&node);
         let is_snapshot = open_file.as_ref().is_some_and(|file| file.is_snapshot());
         let mut is_cacheable = false;

@@ -337,6 +337,7 @@ impl AsyncFilesystem for Dispatcher {
             if is_new {
                 // Others may have written to the file since its creation.
                 flags.0 &= !libc::O_TRUNC;
+                node.creating_thread_id = Some(context.pid()).filter(|&id| id != 0);
             } else {
                 let caller = namespace::Owner { user_id: creator.uid, group_id: creator.gid };
                 require_open_permission(

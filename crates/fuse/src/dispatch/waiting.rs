@@ -11,6 +11,7 @@ use std::path::{Path, PathBuf};
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
+use std::task::Poll;
 use std::time::Duration;
 
 use fuser::asynchronous::{
@@ -22,7 +23,7 @@ use fuser::{
     LockOwner, LockType, Mode, OpenFlags, Owner, RenameFlags, SecurityContext, SetAttr, Whence,
     WriteFlags, XattrFlags,
 };
-use futures::FutureExt;
+use futures::{FutureExt, poll};
 use tokio::sync::{RwLock, SetOnce};
 use tokio::time::sleep;
 
@@ -105,7 +106,7 @@ impl WaitingDispatcher {
         let request = async {
             self.is_ready.wait().await;
             if is_resent(context) {
-                self.dispatcher.discard_unanswered_open(context).await;
+                Box::pin(self.dispatcher.discard_unanswered_open(context)).await;
                 // The caller may be a thread of the killed mount itself.
                 if ThreadStatus::read(context.pid()).is_ok_and(|status| status.is_killed) {
                     return Err(Errno::EIO);
@@ -143,10 +144,11 @@ async fn wait_for_kill(context: &RequestContext) {
 macro_rules! forward_requests {
     ($(fn $method:ident($($name:ident: $type:ty),*) -> $response:ty $(, if $check:ident)?;)*) => {$(
         async fn $method(&self, context: &RequestContext, $($name: $type),*) -> Result<$response> {
-            let request = async {
+            // Each of the enclosing futures would otherwise copy this large one.
+            let request = Box::pin(async {
                 $(self.dispatcher.$check(context)?;)?
                 self.dispatcher.$method(context, $($name),*).await
-            };
+            });
             let request = self.run_request(context, request);
             self.dispatcher.metrics.measure_request(stringify!($method), request).await
         }
@@ -245,11 +247,15 @@ impl AsyncFilesystem for WaitingDispatcher {
         owner: LockOwner,
     ) -> Result<()> {
         let (owned, thread_id) = (self.clone(), context.pid());
-        let mut close = tokio::spawn(async move {
+        let mut close = Box::pin(async move {
             owned.is_ready.wait().await;
-            let close = owned.dispatcher.close_file(thread_id, number, handle, owner);
+            let close = Box::pin(owned.dispatcher.close_file(thread_id, number, handle, owner));
             owned.dispatcher.metrics.measure_request("flush", close).await
         });
+        if let Poll::Ready(result) = poll!(&mut close) {
+            return result;
+        }
+        let mut close = tokio::spawn(close);
         let wait_for_exit = async {
             // A process with many files would otherwise wait that long for each.
             let is_overdue = self.overdue_close_count.load(Relaxed) > 0;
@@ -277,7 +283,7 @@ impl AsyncFilesystem for WaitingDispatcher {
         needs_flush: bool,
     ) -> Result<()> {
         self.is_ready.wait().await;
-        self.dispatcher.release(number, handle, flags, owner, needs_flush).await
+        Box::pin(self.dispatcher.release(number, handle, flags, owner, needs_flush)).await
     }
 
     async fn releasedir(

@@ -25,6 +25,7 @@ use crate::files::lost_buffers::SharedLosses;
 use crate::files::parallel_readahead::ParallelReadahead;
 use crate::files::pending_version::PendingVersion;
 use crate::files::pinned_version::PinnedVersion;
+use crate::files::prefetch::MAX_SMALL_FILE_BYTES;
 use crate::files::writer::Writer;
 use crate::kernel_cache::attributes::VersionStatus;
 use crate::kernel_cache::mount_root::MountRoot;
@@ -243,10 +244,11 @@ impl Files {
     }
 
     /// No later open uses the pages of a closed node, and the next lookup of its path would
-    /// otherwise wait while the kernel frees them.
+    /// otherwise wait while the kernel frees them. For a small file, that is faster than a notification.
     pub(crate) fn free_page_cache(&self, number: INodeNo) {
-        let is_closed = self.kernel.get_node(number).is_ok_and(|node| !node.is_open());
-        if let Some(notifier) = self.kernel.notifier.get().filter(|_| is_closed).cloned() {
+        let is_due = (self.kernel.get_node(number))
+            .is_ok_and(|node| !node.is_open() && node.cached_size > MAX_SMALL_FILE_BYTES);
+        if let Some(notifier) = self.kernel.notifier.get().filter(|_| is_due).cloned() {
             tokio::task::spawn_blocking(move || notifier.inval_inode(number, 0, 0));
         }
     }

@@ -3,13 +3,13 @@
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use piecelog_client::{Environment, File, Snapshot, VersionSelector};
+use piecelog_client::{ByteRange, Environment, File, Snapshot, VersionSelector};
 use piecelog_runtime::Task;
 
 use crate::error::{Result, convert_error};
 use crate::files::holds::DEFERRAL_DURATION;
-use crate::files::prefetch::Prefetcher;
-use crate::files::shared_reads::find_content;
+use crate::files::prefetch::{MAX_SMALL_FILE_BYTES, Prefetcher};
+use crate::files::shared_reads::{find_content, read_shared_range};
 use crate::files::status::describe_snapshot;
 use crate::kernel_cache::attributes::VersionStatus;
 
@@ -23,7 +23,8 @@ pub(crate) struct State {
     pub(crate) usage: Usage,
     /// Whether a shared `fcntl` lock has found this version read and superseded.
     pub(crate) is_superseded_by_lock: bool,
-    _deferred_pin: Option<Task>,
+    /// The deferred pin, or the fetch of a small file.
+    _task: Option<Task>,
 }
 
 /// What depends on a pinned version, in ascending order.
@@ -61,6 +62,13 @@ impl PinnedVersion {
             });
             return Ok(Self::from_prefetcher(prefetcher, status, Some(pin)));
         }
+        // The first read of a small file then finds its data, which has arrived during the pin.
+        let fetch = reported.filter(|status| status.size <= MAX_SMALL_FILE_BYTES).map(|status| {
+            let snapshot = file.attach_snapshot(status.version, status.size);
+            Environment::from_current_runtime().spawn(async move {
+                let _ = read_shared_range(&snapshot, ByteRange::new(0, status.size)).await;
+            })
+        });
         let mut snapshot = file.pin(selector.clone()).await.map_err(convert_error)?;
         if let Some(status) = reported.filter(|status| status.size != snapshot.size()) {
             snapshot =
@@ -68,20 +76,15 @@ impl PinnedVersion {
         }
         match reported.filter(|status| status.version == snapshot.version()) {
             Some(status) => {
-                Ok(Self::from_prefetcher(Prefetcher::new(snapshot, None), status, None))
+                Ok(Self::from_prefetcher(Prefetcher::new(snapshot, None), status, fetch))
             }
             None => Self::new(snapshot, selector).await,
         }
     }
 
-    fn from_prefetcher(
-        prefetcher: Prefetcher,
-        status: VersionStatus,
-        _deferred_pin: Option<Task>,
-    ) -> Self {
+    fn from_prefetcher(prefetcher: Prefetcher, status: VersionStatus, _task: Option<Task>) -> Self {
         let (prefetcher, usage) = (Arc::new(prefetcher), Usage::Unread);
-        let state =
-            State { prefetcher, status, usage, is_superseded_by_lock: false, _deferred_pin };
+        let state = State { prefetcher, status, usage, is_superseded_by_lock: false, _task };
         Self { state: Mutex::new(state) }
     }
 

@@ -21,7 +21,7 @@ use crate::files::shared_reads::read_shared_range;
 
 const CHUNK_BYTES: u64 = 1 << 20;
 /// A file of up to this size is fetched whole, so that a later open needs no pin.
-const MAX_SMALL_FILE_BYTES: u64 = 256 << 10;
+pub(crate) const MAX_SMALL_FILE_BYTES: u64 = 256 << 10;
 const MAX_DISTANCE_BYTES: u64 = 32 << 20;
 /// The kernel's own readahead requests arrive out of order by up to this distance.
 const REORDER_BYTES: u64 = 2 << 20;
@@ -53,6 +53,10 @@ struct State {
 impl Prefetcher {
     pub(crate) fn new(snapshot: Snapshot, content: Option<Bytes>) -> Self {
         Self { snapshot, content, state: Arc::default() }
+    }
+
+    pub(crate) fn has_content(&self) -> bool {
+        self.content.is_some()
     }
 
     /// Returns `range` up to the end of the version, if that was in memory at the open.

@@ -48,6 +48,9 @@ pub(crate) struct Node {
     pub(crate) has_been_pinned: bool,
     /// Whether `read_guard` has added fanotify marks to the node.
     pub(crate) has_marks: bool,
+    /// The thread whose `open` has created the file, until that call has checked the attributes.
+    #[serde(skip)]
+    pub(crate) creating_thread_id: Option<u32>,
     /// Held while the node is opened or its pinned version advances.
     #[serde(skip)]
     pub(crate) open_lock: Arc<tokio::sync::Mutex<()>>,
@@ -78,6 +81,7 @@ impl Node {
             is_pinned: None,
             has_been_pinned: false,
             has_marks: false,
+            creating_thread_id: None,
             open_lock: Arc::default(),
             min_sizes: FxHashMap::default(),
         }

@@ -1,8 +1,7 @@
 //! The locks and fences that a change depends on.
 
 use fuser::Errno;
-use piecelog_client::{ErrorKind, File, FileKey, FileStatus, RequiredLocks};
-use piecelog_proto::namespace::Location;
+use piecelog_client::{EntryKey, ErrorKind, File, FileKey, FileStatus, RequiredLocks};
 
 use crate::error::{Result, convert_error};
 use crate::locks::Locks;
@@ -18,8 +17,8 @@ impl Locks {
     pub(crate) async fn prepare_name_change(
         &self,
         user_id: Option<u32>,
-        moved: Option<&Location>,
-        removed: &Location,
+        moved: Option<&EntryKey>,
+        removed: &EntryKey,
     ) -> Result<RequiredLocks> {
         if self.table.is_empty() {
             return Ok(RequiredLocks::default());
@@ -28,15 +27,15 @@ impl Locks {
         if let Some(&key) = keys.first().filter(|&&key| self.table.has_holders(key)) {
             self.add_removal_marker(key).await?;
         }
-        if let Some(location) = moved {
-            keys.extend(self.find_file(location).await?);
+        if let Some(entry) = moved {
+            keys.extend(self.find_file(entry).await?);
         }
         Ok(self.table.list_change_locks(user_id, &keys))
     }
 
-    async fn find_file(&self, location: &Location) -> Result<Option<FileKey>> {
-        match self.client.resolve_location(location, false).await {
-            Ok(resolved) => Ok(resolved.inode.get_file()),
+    async fn find_file(&self, entry: &EntryKey) -> Result<Option<FileKey>> {
+        match self.files.names.find_entry(entry).await {
+            Ok(inode) => Ok(inode.and_then(|inode| inode.get_file())),
             Err(error) if !matches!(error.kind, ErrorKind::NotFound | ErrorKind::NotADirectory) => {
                 Err(convert_error(error))
             }

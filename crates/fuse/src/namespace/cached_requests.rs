@@ -1,11 +1,12 @@
-//! Predicts which requests the name cache answers, so that they need no task. An error costs only time.
+//! Predicts which requests need no other machine, so that they need no task. An error costs only time.
 
 use std::ffi::OsStr;
 
-use fuser::INodeNo;
+use fuser::{FileHandle, INodeNo};
 use piecelog_client::{EntryKey, Inode};
 
-use crate::files::handles::OpenFile;
+use crate::files::handles::{Access, OpenFile};
+use crate::files::shared_reads::find_content;
 use crate::kernel_cache::nodes::Node;
 use crate::namespace::Namespace;
 
@@ -19,15 +20,41 @@ impl Namespace {
     }
 
     /// The size of a file needs its log group, unless its version is pinned.
-    pub(crate) fn is_status_cached(&self, number: INodeNo) -> bool {
+    pub(crate) fn is_status_cached(&self, thread_id: u32, number: INodeNo) -> bool {
         self.find_cached_inode(number).is_some_and(|(node, inode)| {
             inode.get_file().is_none()
+                || node.creating_thread_id == Some(thread_id)
                 || OpenFile::from_node(&node).is_some_and(|file| file.is_snapshot())
         })
     }
 
     pub(crate) fn lacks_extended_attributes(&self, number: INodeNo) -> bool {
         self.find_cached_inode(number).is_some_and(|(_, inode)| !inode.has_extended_attributes)
+    }
+
+    /// Concerns a read-only open, which then needs neither a hold nor a pin.
+    pub(crate) fn is_content_cached(&self, number: INodeNo) -> bool {
+        self.find_cached_inode(number).is_some_and(|(node, inode)| {
+            let version = inode.get_file().zip(node.reported_status);
+            node.selector.is_none()
+                && node.is_pinned.is_none()
+                && version.is_some_and(|(key, status)| {
+                    find_content(key, status.version, status.size).is_some()
+                })
+        })
+    }
+
+    pub(crate) fn is_read_cached(&self, handle: FileHandle) -> bool {
+        self.files.opens.get_item(handle).is_ok_and(|open_file| {
+            matches!(&open_file.access, Access::Snapshot(pinned) if pinned.state.lock().prefetcher.has_content())
+        })
+    }
+
+    pub(crate) fn is_close_local(&self, handle: FileHandle) -> bool {
+        self.files.opens.get_item(handle).is_ok_and(|open_file| {
+            !self.locks.table.has_holders(open_file.file.key())
+                && open_file.get_writer().is_none_or(|writer| !writer.is_buffered())
+        })
     }
 
     fn find_cached_inode(&self, number: INodeNo) -> Option<(Node, Inode)> {

@@ -194,10 +194,10 @@ impl Namespace {
     pub(crate) async fn remove_path(
         &self,
         user_id: Option<u32>,
-        ChildEntry { location, .. }: ChildEntry,
+        ChildEntry { key, location }: ChildEntry,
         expected: ExpectedEntry,
     ) -> Result<()> {
-        let locks = self.locks.prepare_name_change(user_id, None, &location).await?;
+        let locks = self.locks.prepare_name_change(user_id, None, &key).await?;
         let preconditions = vec![Precondition { location: location.clone(), expected }];
         let change = NamespaceChange::Remove { location };
         let options = ChangeOptions { preconditions, ..Default::default() };
@@ -217,10 +217,7 @@ impl Namespace {
         if !is_exchange && !RenameFlags::RENAME_NOREPLACE.contains(flags) {
             return Err(Errno::EINVAL);
         }
-        let locks = self
-            .locks
-            .prepare_name_change(user_id, Some(&source.location), &target.location)
-            .await?;
+        let locks = self.locks.prepare_name_change(user_id, Some(&source.key), &target.key).await?;
         let (keys, source, target) = ([source.key, target.key], source.location, target.location);
         let change = match is_exchange {
             true => NamespaceChange::Exchange { source, target },

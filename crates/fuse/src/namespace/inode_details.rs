@@ -32,8 +32,9 @@ impl Namespace {
         number: INodeNo,
         name: &OsStr,
     ) -> Result<Vec<u8>> {
-        // The kernel asks for `security.capability` before each truncation, which needs no root group.
-        let name = parse_attribute_name(name).map_err(|_| Errno::ENODATA)?;
+        // After `EOPNOTSUPP`, `ls -l` stops asking for the security label of each entry.
+        name.to_str().ok_or(Errno::ENODATA)?;
+        let name = parse_attribute_name(name)?;
         if name == FILE_KEY_NAME {
             let node = self.kernel.get_node(number)?;
             let key =

@@ -6,6 +6,7 @@
 use std::ffi::OsStr;
 use std::io;
 use std::path::Path;
+use std::sync::Arc;
 
 use fuser::asynchronous::AsyncAdapter;
 use fuser::*;
@@ -15,9 +16,8 @@ use tokio::sync::Semaphore;
 use crate::dispatch::HELPER_HANDLE;
 use crate::dispatch::waiting::WaitingDispatcher;
 use crate::namespace::Namespace;
+use crate::session::polling::{RequestPoller, SESSION_THREAD_COUNT};
 
-/// The number of threads that copy requests from the kernel.
-pub(crate) const SESSION_THREAD_COUNT: usize = 8;
 /// A request can wait although it was not expected to, so some session threads never serve one.
 const MAX_INLINE_REQUEST_COUNT: usize = SESSION_THREAD_COUNT - 2;
 
@@ -27,20 +27,27 @@ pub(crate) struct Adapter {
     spawning: AsyncAdapter<WaitingDispatcher>,
     inline: AsyncAdapter<WaitingDispatcher>,
     inline_permits: Semaphore,
+    poller: Arc<RequestPoller>,
 }
 
 impl Adapter {
-    pub(crate) fn new(waiting: WaitingDispatcher) -> Self {
+    pub(crate) fn new(waiting: WaitingDispatcher, poller: Arc<RequestPoller>) -> Self {
         Self {
             runtime: Handle::current(),
             spawning: AsyncAdapter::with_runtime(waiting.clone(), Handle::current()),
             inline: AsyncAdapter::on_session_threads(waiting.clone()),
             inline_permits: Semaphore::new(MAX_INLINE_REQUEST_COUNT),
             waiting,
+            poller,
         }
     }
 
-    fn run_request(&self, is_local: bool, run: impl FnOnce(&AsyncAdapter<WaitingDispatcher>)) {
+    fn run_request(
+        &self,
+        request: &Request,
+        is_local: bool,
+        run: impl FnOnce(&AsyncAdapter<WaitingDispatcher>),
+    ) {
         match is_local.then(|| self.inline_permits.try_acquire()) {
             Some(Ok(_permit)) => {
                 let _guard = self.runtime.enter();
@@ -48,6 +55,7 @@ impl Adapter {
             }
             _ => run(&self.spawning),
         }
+        self.poller.wait_for_turn(request.pid());
     }
 
     fn query_cache(&self, request: &Request, is_cached: impl FnOnce(&Namespace) -> bool) -> bool {
@@ -62,10 +70,10 @@ impl Adapter {
     }
 }
 
-macro_rules! spawn_requests {
-    ($(fn $method:ident($($name:ident: $type:ty),*);)*) => {$(
+macro_rules! forward_requests {
+    (is_local = $is_local:expr; $(fn $method:ident($($name:ident: $type:ty),*);)*) => {$(
         fn $method(&self, request: &Request, $($name: $type),*) {
-            self.spawning.$method(request, $($name),*);
+            self.run_request(request, $is_local && self.waiting.is_ready(), |adapter| adapter.$method(request, $($name),*));
         }
     )*};
 }
@@ -91,8 +99,10 @@ impl Filesystem for Adapter {
         kill_suid_gid: bool,
         reply: ReplyOpen,
     ) {
-        let is_local = self.waiting.dispatcher.is_event_listener(request.pid());
-        self.run_request(is_local, |adapter| {
+        let is_local = self.waiting.dispatcher.is_event_listener(request.pid())
+            || flags.acc_mode() == OpenAccMode::O_RDONLY
+                && self.query_cache(request, |namespace| namespace.is_content_cached(number));
+        self.run_request(request, is_local, |adapter| {
             adapter.open(request, number, flags, kill_suid_gid, reply)
         });
     }
@@ -107,8 +117,10 @@ impl Filesystem for Adapter {
         needs_flush: bool,
         reply: ReplyEmpty,
     ) {
-        let is_local = handle == HELPER_HANDLE && self.waiting.is_ready();
-        self.run_request(is_local, |adapter| {
+        let is_local = self.waiting.is_ready()
+            && (handle == HELPER_HANDLE
+                || self.waiting.dispatcher.namespace.is_close_local(handle));
+        self.run_request(request, is_local, |adapter| {
             adapter.release(request, number, handle, flags, owner, needs_flush, reply)
         });
     }
@@ -124,7 +136,9 @@ impl Filesystem for Adapter {
         owner: Option<LockOwner>,
         reply: ReplyData,
     ) {
-        self.run_request(self.is_buffered(request, handle), |adapter| {
+        let is_local = self.is_buffered(request, handle)
+            || self.query_cache(request, |namespace| namespace.is_read_cached(handle));
+        self.run_request(request, is_local, |adapter| {
             adapter.read(request, number, handle, offset, size, flags, owner, reply)
         });
     }
@@ -141,7 +155,7 @@ impl Filesystem for Adapter {
         owner: Option<LockOwner>,
         reply: ReplyWrite,
     ) {
-        self.run_request(self.is_buffered(request, handle), |adapter| {
+        self.run_request(request, self.is_buffered(request, handle), |adapter| {
             adapter.write(request, number, handle, offset, data, write_flags, flags, owner, reply)
         });
     }
@@ -149,7 +163,7 @@ impl Filesystem for Adapter {
     fn lookup(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
         let is_local =
             self.query_cache(request, |namespace| namespace.is_lookup_cached(parent, name));
-        self.run_request(is_local, |adapter| adapter.lookup(request, parent, name, reply));
+        self.run_request(request, is_local, |adapter| adapter.lookup(request, parent, name, reply));
     }
 
     fn getattr(
@@ -159,8 +173,11 @@ impl Filesystem for Adapter {
         handle: Option<FileHandle>,
         reply: ReplyAttr,
     ) {
-        let is_local = self.query_cache(request, |namespace| namespace.is_status_cached(number));
-        self.run_request(is_local, |adapter| adapter.getattr(request, number, handle, reply));
+        let is_local = self
+            .query_cache(request, |namespace| namespace.is_status_cached(request.pid(), number));
+        self.run_request(request, is_local, |adapter| {
+            adapter.getattr(request, number, handle, reply)
+        });
     }
 
     fn getxattr(
@@ -173,12 +190,53 @@ impl Filesystem for Adapter {
     ) {
         let is_local =
             self.query_cache(request, |namespace| namespace.lacks_extended_attributes(number));
-        self.run_request(is_local, |adapter| adapter.getxattr(request, number, name, size, reply));
+        self.run_request(request, is_local, |adapter| {
+            adapter.getxattr(request, number, name, size, reply)
+        });
     }
 
-    spawn_requests! {
+    fn flush(
+        &self,
+        request: &Request,
+        number: INodeNo,
+        handle: FileHandle,
+        owner: LockOwner,
+        reply: ReplyEmpty,
+    ) {
+        let is_local = self.query_cache(request, |namespace| namespace.is_close_local(handle));
+        self.run_request(request, is_local, |adapter| {
+            adapter.flush(request, number, handle, owner, reply)
+        });
+    }
+
+    fn readdir(
+        &self,
+        request: &Request,
+        number: INodeNo,
+        handle: FileHandle,
+        offset: u64,
+        reply: ReplyDirectory,
+    ) {
+        let is_local = self.query_cache(request, |_| offset > 0);
+        self.run_request(request, is_local, |adapter| {
+            adapter.readdir(request, number, handle, offset, reply)
+        });
+    }
+
+    forward_requests! {
+        is_local = true;
         fn forget(number: INodeNo, nlookup: u64);
         fn batch_forget(nodes: &[Forget]);
+        fn opendir(number: INodeNo, flags: OpenFlags, reply: ReplyOpen);
+        fn releasedir(number: INodeNo, handle: FileHandle, flags: OpenFlags, reply: ReplyEmpty);
+        fn ioctl(
+            number: INodeNo, handle: FileHandle, flags: IoctlFlags, command: u32, input: &[u8],
+            output_bytes: u32, reply: ReplyIoctl
+        );
+    }
+
+    forward_requests! {
+        is_local = false;
         fn statx(number: INodeNo, handle: Option<FileHandle>, mask: StatxMask, reply: ReplyStatx);
         fn setattr(
             number: INodeNo, changes: SetAttr, handle: Option<FileHandle>, kill_suid_gid: bool,
@@ -213,7 +271,6 @@ impl Filesystem for Adapter {
             flags: RenameFlags, owner: Option<Owner>, reply: ReplyEmpty
         );
         fn link(number: INodeNo, new_parent: INodeNo, new_name: &OsStr, reply: ReplyEntry);
-        fn flush(number: INodeNo, handle: FileHandle, lock_owner: LockOwner, reply: ReplyEmpty);
         fn fsync(number: INodeNo, handle: FileHandle, datasync: bool, reply: ReplyEmpty);
         fn getlk(
             number: INodeNo, handle: FileHandle, lock_owner: LockOwner, start: u64, end: u64,
@@ -227,10 +284,7 @@ impl Filesystem for Adapter {
             number: INodeNo, handle: FileHandle, lock_owner: LockOwner, lock_type: LockType,
             pid: u32, sleep: bool, reply: ReplyEmpty
         );
-        fn readdir(number: INodeNo, handle: FileHandle, offset: u64, reply: ReplyDirectory);
         fn readdirplus(number: INodeNo, handle: FileHandle, offset: u64, reply: ReplyDirectoryPlus);
-        fn opendir(number: INodeNo, flags: OpenFlags, reply: ReplyOpen);
-        fn releasedir(number: INodeNo, handle: FileHandle, flags: OpenFlags, reply: ReplyEmpty);
         fn fsyncdir(number: INodeNo, handle: FileHandle, datasync: bool, reply: ReplyEmpty);
         fn statfs(number: INodeNo, reply: ReplyStatfs);
         fn syncfs(number: INodeNo, reply: ReplyEmpty);

@@ -18,7 +18,7 @@ use rustix::process::{getgid, getuid};
 use crate::caller::cached_status::find_device;
 use crate::dispatch::handshake::KernelOffer;
 use crate::options::MountOptions;
-use crate::session::adapter::SESSION_THREAD_COUNT;
+use crate::session::polling::SESSION_THREAD_COUNT;
 
 const SUBTYPE: &str = "piecelog";
 

@@ -7,6 +7,7 @@ pub(crate) mod holder;
 pub(crate) mod kernel_support;
 pub(crate) mod metrics_server;
 pub(crate) mod mount_point;
+pub(crate) mod polling;
 pub(crate) mod privileges;
 
 use std::os::fd::{AsFd, AsRawFd, FromRawFd, OwnedFd};
@@ -37,6 +38,7 @@ use crate::session::holder::{Predecessor, SavedSession, start_holder};
 use crate::session::kernel_support::check_system_calls;
 use crate::session::metrics_server::{bind_listener, serve_metrics};
 use crate::session::mount_point::{check_mount_point, detach_mount};
+use crate::session::polling::RequestPoller;
 
 const READAHEAD_KIB: &str = "1024";
 
@@ -63,7 +65,8 @@ pub async fn serve_mount(
     parent.as_mut().map_or(Ok(()), WaitingParent::release_streams)?;
     let layers = Layers::new(client, state, &directory, options);
     layers.waiting.accept_requests();
-    let (adapter, path) = (Adapter::new(layers.waiting.clone()), directory.clone());
+    let (adapter, path) =
+        (Adapter::new(layers.waiting.clone(), layers.poller.clone()), directory.clone());
     let (session, mount) = spawn_blocking(move || start_session(adapter, &path, options)).await??;
     let offer = layers.waiting.get_kernel_offer();
     let connection = offer.can_resend().then(|| (session.as_fd().as_raw_fd(), offer));
@@ -111,7 +114,7 @@ pub async fn resume_mount(
     let connection = unsafe { OwnedFd::from_raw_fd(descriptor) };
     let layers = Layers::new(client.clone(), state, saved.directory.as_ref(), options);
     let opens = layers.waiting.dispatcher.inherit_opens();
-    let adapter = Adapter::new(layers.waiting.clone());
+    let adapter = Adapter::new(layers.waiting.clone(), layers.poller.clone());
     // Each later holder inherits `connection`.
     let duplicate = connection.try_clone()?;
     let session = spawn_blocking(move || resume_session(adapter, duplicate, offer, options));
@@ -143,6 +146,7 @@ struct Layers {
     kernel: Arc<KernelState>,
     files: Arc<Files>,
     waiting: WaitingDispatcher,
+    poller: Arc<RequestPoller>,
 }
 
 impl Layers {
@@ -153,12 +157,14 @@ impl Layers {
         let files = Arc::new(Files::new(client.clone(), kernel.clone()));
         let waiting =
             WaitingDispatcher::new(Dispatcher::new(client, kernel.clone(), files.clone()));
-        Self { kernel, files, waiting }
+        Self { kernel, files, waiting, poller: Arc::default() }
     }
 
     fn run_session(&self, session: Session<Adapter>, device: u64) -> JoinHandle<io::Result<()>> {
         self.kernel.notifier.get_or_init(|| session.notifier());
         let _ = self.kernel.device.set(device);
+        // SAFETY: Each session thread shares the ownership of the descriptor.
+        unsafe { self.poller.set_connection(session.as_fd().as_raw_fd()) };
         spawn_blocking(|| session.run())
     }
 
