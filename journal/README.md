@@ -50,6 +50,7 @@ Each entry has a problem, the options with their numbers, and the choice.
 - [One meaning for locks](decisions/lock-lifetime.md)
 - [The namespace](decisions/namespace.md)
 - [A cache of names under a lease](decisions/name-cache.md)
+- [The latency of the mount](decisions/mount-latency.md)
 - [An inode table, and a feed of changes](decisions/inode-table.md)
 - [Stale reads are ordered by revisions](decisions/stale-read-revisions.md)
 - [Overload and fairness](decisions/overload.md)

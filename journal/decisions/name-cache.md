@@ -34,7 +34,7 @@ The IDs of the caches are replicated, so a new leader waits only if there are an
 ## Opens and creations
 
 - **Holds.** A hold was a root commit for each open. While a cache exists, the deletion of a removed file waits for the notices, and a mount sends its holds before it acknowledges one.
-  Readers and creators can therefore defer theirs. Keeping the holds of closed files instead would have left a commit for each first open: 100,000 when 800 machines start.
+  Readers can therefore defer theirs. Creators did too, and lost a file that was removed before the response, so the creating command now holds it. Keeping the holds of closed files instead would have left a commit for each first open: 100,000 when 800 machines start.
 - **Pins.** A small file that is in memory is pinned only if it stays open for 100 ms.
 - **Creations** took a root, a log and a root commit. Linking first would make every reader wait for missing histories. A series of creations now takes histories that were created
   just before. They expire after 1 s, because they carry their time and retention.
