@@ -62,9 +62,10 @@ Each entry has a problem, the options with their numbers, and the choice.
 - [The Raft commit path](decisions/raft-commit-path.md)
 - [Moving Raft replicas and leaders](decisions/raft-placement.md)
 - [Scans and cold reads](decisions/read-path.md)
+- [Quotas](decisions/quotas.md)
 - [A recovery begins a new epoch](decisions/recovery-epochs.md)
 - [A full cluster keeps space for repair](decisions/repair-reserve.md)
-- [Keeping the tags of a replaced file](decisions/replaced-files.md)
+- [Keeping the tags of a replaced file](decisions/replaced-files.md), and [the trash](decisions/trash.md) that has replaced it
 - [Replicas prove their history and their state](decisions/replica-comparison.md)
 - [Five voters, and voters across sites](decisions/five-voters.md)
 - [Restart rules for Raft replicas](decisions/restart-rules.md)

@@ -45,7 +45,7 @@ fn report_result(result: Result<()>) -> Status {
     let Err(error) = result else { return Status::Success };
     writeln!(std::io::stderr(), "piecelog: {error}").ok();
     match error.kind {
-        ErrorKind::NoSpace => Status::NoSpace,
+        ErrorKind::NoSpace | ErrorKind::QuotaExceeded => Status::NoSpace,
         ErrorKind::PermissionDenied => Status::PermissionDenied,
         _ => Status::OtherFailure,
     }

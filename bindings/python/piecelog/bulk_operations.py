@@ -156,6 +156,9 @@ class BulkOperations(AbstractFileSystem):
         except piecelog.DirectoryNotEmptyError:
             if maxdepth == 0:
                 raise
+            if maxdepth is None:
+                self.client.remove_tree(path)
+                return
             for entry in self.client.list(path):
                 with suppress(FileNotFoundError):
                     child = posixpath.join(path, entry.name)

@@ -40,7 +40,15 @@ class FencedError(Error):
 
 
 class NoSpaceError(Error):
-    """The disks of the cluster are full."""
+    """The disks of the cluster are full, or a limit is reached."""
+
+
+class QuotaExceededError(NoSpaceError):
+    """The change would take a directory past its quota."""
+
+
+class CrossQuotaError(InvalidArgumentError):
+    """The two paths of a rename or a hard link have different quotas."""
 
 
 class CorruptionError(Error):

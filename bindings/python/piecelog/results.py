@@ -54,3 +54,28 @@ class RetentionPolicy(NamedTuple):
     """A version is retained for this long after it is superseded."""
     history_bytes: int
     """It is retained for up to 24 hours while fewer bytes than this have been written since."""
+
+
+class TrashEntry(NamedTuple):
+    path: str
+    """The path that the file had at its removal."""
+    file_id: int
+    size: int
+    tag_count: int
+    removal_time: float
+    ttl: float
+    """The time until the file is deleted."""
+
+
+class TrashPolicy(NamedTuple):
+    retention: float
+    all_files: bool
+    """Whether the trash also keeps files without tags."""
+
+
+class Quota(NamedTuple):
+    path: str
+    used_bytes: int
+    max_bytes: int | None
+    file_count: int
+    max_files: int | None

@@ -4,8 +4,8 @@ use std::path::PathBuf;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use piecelog_client::{
-    ClientOptions, ErrorKind, FileId, FileKey, FileStatus, NewTag, Version, blocking,
-    find_config_path, load_config,
+    ClientOptions, ErrorKind, FileId, FileKey, FileStatus, NewTag, QuotaLimits, TrashPolicy,
+    Version, blocking, find_config_path, load_config,
 };
 use piecelog_proto::codec::{DecodeError, decode, encode};
 use piecelog_proto::namespace::{ChangeOptions, Location, NamespaceChange};
@@ -15,7 +15,9 @@ use pyo3::types::PyTuple;
 use crate::arguments::{Integer, Selector, convert_integer, convert_seconds, convert_selector};
 use crate::call::{reject_argument, run_detached, run_signal_handlers};
 use crate::file::{File, FileState};
-use crate::results::{NamedTuple, convert_entry, convert_status};
+use crate::results::{
+    NamedTuple, build_tuple, convert_entry, convert_quota, convert_status, convert_trash_entry,
+};
 use crate::snapshot::Snapshot;
 use crate::trees::{
     EntryTuple, build_tree, convert_directory_tag, convert_tagged_entry, find_tagged_entries,
@@ -100,9 +102,89 @@ impl Client {
         run_detached(py, || self.handle.rename(source, target, replace))
     }
 
-    /// Remove a file, with all of its versions, or an empty directory.
+    /// Remove a file or an empty directory. A file with tags goes to the trash.
     fn remove(&self, py: Python<'_>, path: &str) -> PyResult<()> {
         run_detached(py, || self.handle.remove(path))
+    }
+
+    /// Remove `path` and everything below it, on the servers. An error may leave a part of it.
+    fn remove_tree(&self, py: Python<'_>, path: &str) -> PyResult<()> {
+        run_detached(py, || self.handle.remove_tree(path))
+    }
+
+    /// Replace the limits of the directory `path`. It needs an admin token.
+    #[pyo3(signature = (path, max_bytes=None, max_files=None))]
+    fn set_quota(
+        &self,
+        py: Python<'_>,
+        path: &str,
+        max_bytes: Option<u64>,
+        max_files: Option<u64>,
+    ) -> PyResult<()> {
+        run_detached(py, || self.handle.set_quota(path, QuotaLimits { max_bytes, max_files }))
+    }
+
+    /// Remove the quota of the directory `path`. It needs an admin token.
+    fn remove_quota(&self, py: Python<'_>, path: &str) -> PyResult<()> {
+        run_detached(py, || self.handle.remove_quota(path))
+    }
+
+    /// Return the quotas at, above and below `path`, with their usage.
+    #[pyo3(signature = (path="/"))]
+    fn list_quotas<'py>(&self, py: Python<'py>, path: &str) -> PyResult<Vec<NamedTuple<'py>>> {
+        let quotas = run_detached(py, || self.handle.list_quotas(path))?;
+        quotas.into_iter().map(|quota| convert_quota(py, quota)).collect()
+    }
+
+    /// Return the files in the trash whose former path is `path` or lies below it.
+    #[pyo3(signature = (path="/"))]
+    fn list_trash<'py>(&self, py: Python<'py>, path: &str) -> PyResult<Vec<NamedTuple<'py>>> {
+        let entries = run_detached(py, || self.handle.list_trash(path))?;
+        entries.into_iter().map(|entry| convert_trash_entry(py, entry)).collect()
+    }
+
+    /// Restore the last file of `path`, or of each free path below it, and return the new paths.
+    #[pyo3(signature = (path, target=None, file_id=None))]
+    fn restore_from_trash(
+        &self,
+        py: Python<'_>,
+        path: &str,
+        target: Option<&str>,
+        file_id: Option<u64>,
+    ) -> PyResult<Vec<String>> {
+        run_detached(py, || self.handle.restore_from_trash(path, target, file_id.map(FileId)))
+    }
+
+    /// Delete the files that `list_trash` returns, and return their number. It needs an admin token.
+    #[pyo3(signature = (path="/"))]
+    fn empty_trash(&self, py: Python<'_>, path: &str) -> PyResult<usize> {
+        Ok(run_detached(py, || self.handle.empty_trash(path))?.len())
+    }
+
+    /// Return the trash policy that applies in the directory `path`.
+    #[pyo3(signature = (path="/"))]
+    fn get_trash_policy<'py>(&self, py: Python<'py>, path: &str) -> PyResult<NamedTuple<'py>> {
+        let policy = run_detached(py, || self.handle.get_trash_policy(path))?;
+        build_tuple(py, "TrashPolicy", (policy.retention.as_secs_f64(), policy.all_files))
+    }
+
+    /// Keep the removed files of a directory for `retention` seconds. It needs an admin token.
+    #[pyo3(signature = (path, retention=86400.0, all_files=false))]
+    fn set_trash_policy(
+        &self,
+        py: Python<'_>,
+        path: &str,
+        retention: f64,
+        all_files: bool,
+    ) -> PyResult<()> {
+        let retention = convert_seconds("retention", Some(retention))?.unwrap_or_default();
+        let policy = TrashPolicy { retention, all_files };
+        run_detached(py, || self.handle.set_trash_policy(path, Some(policy)))
+    }
+
+    /// Let the trash policy of its parent apply in the directory `path`. It needs an admin token.
+    fn remove_trash_policy(&self, py: Python<'_>, path: &str) -> PyResult<()> {
+        run_detached(py, || self.handle.set_trash_policy(path, None))
     }
 
     /// Return "file", "directory", "link" or "special", without following a link at `path`.

@@ -1,6 +1,8 @@
 //! Builds the named tuples of `piecelog.results`.
 
-use piecelog_client::{DirectoryEntry, EntryKind, FileStatus, Tag, VersionSummary};
+use piecelog_client::{
+    DirectoryEntry, EntryKind, FileStatus, QuotaStatus, Tag, TrashEntry, VersionSummary,
+};
 use pyo3::call::PyCallArgs;
 use pyo3::prelude::*;
 
@@ -35,6 +37,18 @@ pub(crate) fn convert_summary(py: Python<'_>, summary: VersionSummary) -> PyResu
     let kind = format!("{kind:?}").to_lowercase();
     let commit_time = convert_unix_ms(summary.committed_unix_ms);
     build_tuple(py, "VersionSummary", (version.0, kind, size, written_bytes, commit_time, tags))
+}
+
+pub(crate) fn convert_trash_entry(py: Python<'_>, entry: TrashEntry) -> PyResult<NamedTuple<'_>> {
+    let TrashEntry { path, removal, summary, removed_unix_ms, ttl } = entry;
+    let (removal_time, ttl) = (convert_unix_ms(removed_unix_ms), ttl.as_secs_f64());
+    let fields = (path, removal.file.id.0, summary.size, summary.tag_count, removal_time, ttl);
+    build_tuple(py, "TrashEntry", fields)
+}
+
+pub(crate) fn convert_quota(py: Python<'_>, quota: QuotaStatus) -> PyResult<NamedTuple<'_>> {
+    let QuotaStatus { path, limits, used_bytes, file_count, .. } = quota;
+    build_tuple(py, "Quota", (path, used_bytes, limits.max_bytes, file_count, limits.max_files))
 }
 
 fn convert_unix_ms(unix_ms: u64) -> f64 {

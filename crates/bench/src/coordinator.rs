@@ -137,6 +137,10 @@ impl Coordinator {
                     break;
                 }
             }
+            // Without an admin token, the tagged files stay in the trash until they expire.
+            if common.directory.is_none() {
+                let _ = self.client.empty_trash(&self.assignment.directory).await;
+            }
         }
         self.client.close().await;
     }

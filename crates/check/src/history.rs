@@ -156,7 +156,7 @@ pub enum Call {
     Remove,
     /// Renames a file that is not in the history over `path`. No later call looks `path` up.
     RenameOver,
-    /// Selects `tag` in `PATH.~1~`, after the `RenameOver` of `path` was acknowledged.
+    /// Restores from the trash what an acknowledged `RenameOver` has replaced, and selects `tag` in it.
     LookupBackup {
         tag: String,
     },

@@ -12,12 +12,14 @@ mod mount;
 mod namespace;
 mod node;
 mod pin;
+mod quota;
 mod rotate_ca;
 mod settings;
 mod status;
 mod sync;
 mod tag;
 mod token;
+mod trash;
 mod trees;
 mod upload;
 mod verification;
@@ -87,6 +89,9 @@ pub enum ClientCommand {
     Token(token::TokenCommand),
     /// List who has removed, renamed, restored, tagged or administered what
     Audit(audit::AuditCommand),
+    /// Set, list or remove the quotas of directories
+    #[command(subcommand)]
+    Quota(quota::QuotaCommand),
     /// Create an empty file, at version 0
     Create(namespace::CreateCommand),
     /// Create a directory
@@ -95,8 +100,11 @@ pub enum ClientCommand {
     Stat(listing::StatCommand),
     /// List a directory
     Ls(listing::ListCommand),
-    /// Remove a file with all of its versions, or a directory
+    /// Remove a file or a directory; a file with tags goes to the trash
     Rm(namespace::RemoveCommand),
+    /// List, restore or delete the removed files that the trash keeps
+    #[command(subcommand)]
+    Trash(trash::TrashCommand),
     /// Create a hard or symbolic link
     Ln(namespace::LinkCommand),
     /// Rename a file or directory
@@ -173,11 +181,13 @@ impl ClientCommand {
             ),
             Self::Token(command) => command.run(client, options).await,
             Self::Audit(command) => command.run(client, options).await,
+            Self::Quota(command) => command.run(client, options).await,
             Self::Create(command) => command.run(client, options).await,
             Self::Mkdir(command) => command.run(client, options).await,
             Self::Stat(command) => command.run(client, options).await,
             Self::Ls(command) => command.run(client, options).await,
             Self::Rm(command) => command.run(client, options).await,
+            Self::Trash(command) => command.run(client, options).await,
             Self::Ln(command) => command.run(client, options).await,
             Self::Mv(command) => command.run(client, options).await,
             Self::Truncate(command) => command.run(client, options).await,

@@ -25,8 +25,10 @@ mod path_versions;
 mod peers;
 mod placement;
 mod publication;
+mod quotas;
 mod read;
 mod session;
+mod trash;
 mod trees;
 mod upload_window;
 mod write;
@@ -52,7 +54,9 @@ pub use piecelog_proto::namespace::{
     EntryKey, EntryKind, Inode, InodeChange, Location, NamespaceEvent, WatchResult,
 };
 pub use piecelog_proto::publication::{ChangeKind, NewTag, ReachedVersion, Tag, VersionSummary};
+pub use piecelog_proto::quota::{QuotaLimits, QuotaStatus};
 pub use piecelog_proto::selector::parse_selector;
+pub use piecelog_proto::trash::{TrashEntry, TrashPolicy};
 pub use piecelog_proto::{
     ByteRange, Error, ErrorKind, FileId, FileKey, GroupId, InodeId, Result, StridedRange, Version,
 };

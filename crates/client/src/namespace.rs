@@ -128,6 +128,14 @@ impl Client {
         self.change_entry(NamespaceChange::Remove { location }, directory).await
     }
 
+    /// Like [`Self::remove`], but the servers first remove every entry below a directory. After an error,
+    /// the tree may be partly removed. After `OutcomeUnknown`, the servers may still be removing it.
+    pub async fn remove_tree(&self, path: &str) -> Result<()> {
+        let location = Location::parse(path)?;
+        let directory = path.ends_with('/').then(|| location.clone());
+        self.change_entry(NamespaceChange::RemoveTree { location }, directory).await
+    }
+
     pub async fn create_directory(&self, path: &str, exist_ok: bool) -> Result<()> {
         let change =
             NamespaceChange::CreateDirectory { location: Location::parse(path)?, exist_ok };

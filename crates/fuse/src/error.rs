@@ -18,6 +18,8 @@ pub(crate) fn convert_error(error: Error) -> Errno {
         ErrorKind::NotADirectory => return Errno::ENOTDIR,
         ErrorKind::IsADirectory => return Errno::EISDIR,
         ErrorKind::DirectoryNotEmpty => return Errno::ENOTEMPTY,
+        ErrorKind::CrossQuota => return Errno::EXDEV,
+        ErrorKind::QuotaExceeded => Errno::EDQUOT,
         ErrorKind::InvalidArgument => Errno::EINVAL,
         ErrorKind::PermissionDenied => Errno::EACCES,
         ErrorKind::NoSpace => Errno::ENOSPC,

@@ -34,6 +34,7 @@ const SPACE_CATEGORIES = [
   { key: "history_bytes", label: "history", tone: "teal" },
   { key: "tagged_bytes", label: "tagged", tone: "violet" },
   { key: "pinned_bytes", label: "pinned", tone: "amber" },
+  { key: "trash_bytes", label: "trash", tone: "gray" },
 ];
 
 export function renderOverview() {

@@ -56,7 +56,8 @@ def test_events_follow_the_path(gateway, client, file, path):
         successor = client.create(f"{path}.new")
         successor.write(0, b"a")
         client.rename(successor.path, path, replace=True)
-        file.add_tag("step-1", file.write(0, b"in the backup"))
+        client.restore_from_trash(path, f"{path}.old")
+        file.add_tag("step-1", file.write(0, b"at another path"))
         assert successor.add_tag("step-1", successor.write(0, b"b")) == next(versions) == 2
 
 

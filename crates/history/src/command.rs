@@ -17,13 +17,15 @@ use piecelog_proto::log::inline::StorePack;
 use piecelog_proto::log::locks::{InheritLocks, ProbeSharedFlock, ReclaimLocks, SetLock};
 use piecelog_proto::log::pins::PinId;
 use piecelog_proto::log::{
-    AcquirePin, Commit, CommitImage, CommitResult, LeaseHandle, LeaseSecret, PinnedVersion,
-    RequestHeader, SettledSequences,
+    AcquirePin, Commit, CommitImage, CommitResult, CreateHistory, LeaseHandle, LeaseSecret,
+    PinnedVersion, RequestHeader, SettledSequences,
 };
 use piecelog_proto::publication::{
     AddTag, JoinCollectiveTag, RemoveTag, SetRetention, UntaggedFile, VersionChange,
 };
-use piecelog_proto::{FileId, LeaseId, Version};
+use piecelog_proto::quota::UpdateAccounts;
+use piecelog_proto::trash::{RestoreHistory, TrashHistory};
+use piecelog_proto::{Error, FileId, LeaseId, Version};
 use serde::{Deserialize, Serialize};
 
 use crate::{ColdBlocks, CommitStep};
@@ -111,7 +113,16 @@ pub enum Command {
     SetIndexLimit {
         max_index_bytes: u64,
     },
+    /// Only logs of formats 2 and 3 have it.
     CloseTags(UntaggedFile),
+    /// Gives [`Output::Exists`].
+    TrashFile(TrashHistory),
+    RestoreFile(RestoreHistory),
+    /// Like [`Self::CreateFile`] or [`Self::CloneFile`], for a file with an account.
+    CreateChargedFile(CreateHistory),
+    UpdateAccounts(UpdateAccounts),
+    /// Gives each request its error, unless it has a result.
+    FailRequests(Vec<(RequestHeader, Error)>),
     /// See [`piecelog_proto::log::RecordRename`].
     RecordRename {
         revision: u64,
@@ -180,6 +191,7 @@ impl Command {
                 | Self::SetLeaseTimeout(_)
                 | Self::DeleteFiles { .. }
                 | Self::EndTrees { .. }
+                | Self::TrashFile(_)
                 | Self::RecordRename { .. }
                 | Self::OpenLease { .. }
                 | Self::SettleLease { .. }
@@ -208,4 +220,6 @@ pub enum Output {
     Tagged(Version),
     /// A later command decides the result, which `LogState::find_response` then returns.
     Pending,
+    /// Whether a file still has its history.
+    Exists(bool),
 }

@@ -7,6 +7,7 @@ use piecelog_proto::{Result, format_error};
 use serde::{Deserialize, Serialize};
 use triomphe::Arc;
 
+use crate::accounts::Accounts;
 use crate::block::Extent;
 use crate::change_log::ChangeLog;
 use crate::deaths::DeathQueues;
@@ -110,6 +111,7 @@ pub(crate) struct Context {
     pub reserved_index_bytes: u64,
     /// The value of the last `SetIndexLimit` command.
     pub index_limit_bytes: Option<u64>,
+    pub accounts: Accounts,
     pub leases: LeaseTable,
     pub pieces: PieceTable,
     pub packs: PackTable,
@@ -138,6 +140,7 @@ impl Context {
             packing_saved_bytes: 0,
             reserved_index_bytes: 0,
             index_limit_bytes: None,
+            accounts: Accounts::default(),
             leases: LeaseTable::default(),
             pieces: PieceTable::default(),
             packs: PackTable::default(),

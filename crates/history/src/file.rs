@@ -47,6 +47,12 @@ pub(crate) struct File {
     pub locks: LockTable,
     /// A deleted file exists only for its pinned versions, and until it is pruned.
     pub is_deleted: bool,
+    /// A trashed file keeps all its data, but only its pinned versions can be read.
+    #[serde(default)]
+    pub is_trashed: bool,
+    /// The revision of the namespace in the last command that has trashed or restored the file.
+    #[serde(default)]
+    pub trash_revision: u64,
     /// The time of the file's entry in the timer queue of the log group.
     pub maintenance_ms: Option<u64>,
     /// Since when every maintenance has left work undone.
@@ -65,6 +71,8 @@ impl File {
             tags: TagTable::default(),
             locks: LockTable::default(),
             is_deleted: false,
+            is_trashed: false,
+            trash_revision: 0,
             maintenance_ms: None,
             backlog_start_ms: None,
             fence_count: 0,
@@ -186,13 +194,23 @@ impl File {
 
     /// Ends the retention of every unpinned version, by adding an unreadable empty version.
     pub fn delete_content(&mut self, context: &mut Context) {
-        self.is_deleted = true;
+        (self.is_deleted, self.is_trashed) = (true, false);
+        self.versions.set_account(None, &mut context.accounts);
         self.remove_all_tags(&mut context.get_command_budget());
+        self.fail_waiting_requests(context);
+        self.versions.push_version(ChangeKind::Truncate, 0, 0, context);
+        self.versions.raise_floor(self.versions.get_latest(), context);
+    }
+
+    /// Fails the ranks and the lock requests that wait on a removed file.
+    pub fn fail_waiting_requests(&mut self, context: &mut Context) {
         let error = format_error!(NotFound, "the file was deleted");
         self.fail_collective_tags(&error, context);
         self.locks.fail_waits(&error.into(), &mut context.leases);
-        self.versions.push_version(ChangeKind::Truncate, 0, 0, context);
-        self.versions.raise_floor(self.versions.get_latest(), context);
+    }
+
+    pub fn is_removed(&self) -> bool {
+        self.is_deleted || self.is_trashed
     }
 
     /// Iterates over the version of each tag and timed pin.

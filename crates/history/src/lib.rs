@@ -6,6 +6,7 @@
 //! can be deferred, such as pruning, is done in budgeted steps by commits and by
 //! [`Command::AdvanceClock`].
 
+mod accounts;
 mod block;
 mod change_log;
 mod chunked_queue;
@@ -37,5 +38,5 @@ pub use options::HistoryOptions;
 pub use seal_planner::{Rewrite, SealPlan, SealPlanner, SealRound};
 pub use state::{
     ColdBlocks, DIGEST_VERSION, FileStatistics, ImageInputs, ImageKey, ImageVersion, LogState,
-    PinScanner, Revisions, TreeHolds,
+    PinScanner, Revisions, Shortage, TreeHolds,
 };

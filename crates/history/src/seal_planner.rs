@@ -142,7 +142,7 @@ impl SealPlanner {
             self.visit_times.remove(&id);
             self.shared_blocks.remove_file(id);
             let file = snapshot.files.get(&id);
-            let Some(file) = file.filter(|file| !file.is_deleted || file.versions.has_holds())
+            let Some(file) = file.filter(|file| !file.is_removed() || file.versions.has_holds())
             else {
                 continue;
             };

@@ -2,6 +2,7 @@
 
 mod audit;
 mod clones;
+mod closed_tags;
 mod costs;
 mod delegations;
 mod digest;
@@ -13,6 +14,7 @@ mod maintenance;
 mod pins;
 mod prefetch;
 mod queries;
+mod quotas;
 mod reclamation;
 mod recovery;
 mod requests;
@@ -22,8 +24,8 @@ mod snapshot;
 mod space;
 mod statistics;
 mod stored_files;
+mod trash;
 mod tree_holds;
-mod untagged_files;
 mod validation;
 
 use std::borrow::Cow;
@@ -42,6 +44,7 @@ pub use self::digest::DIGEST_VERSION;
 pub use self::image_inputs::{ImageInputs, ImageKey, ImageVersion};
 use self::maintenance::Timer;
 pub use self::pins::PinScanner;
+pub use self::quotas::Shortage;
 pub use self::revisions::Revisions;
 use self::revisions::track_tag_changes;
 pub use self::sealing::ColdBlocks;
@@ -65,6 +68,7 @@ pub struct LogState {
     has_maintenance_backlog: bool,
     busy_files: BusyFiles,
     audit: AuditLog,
+    last_shortage: Option<Shortage>,
     context: Context,
 }
 
@@ -80,8 +84,13 @@ impl LogState {
             has_maintenance_backlog: false,
             busy_files: BusyFiles::default(),
             audit: AuditLog::default(),
+            last_shortage: None,
             context: Context::new(options),
         }
+    }
+
+    pub fn get_group(&self) -> GroupId {
+        self.group
     }
 
     pub fn options(&self) -> &HistoryOptions {
@@ -119,9 +128,13 @@ impl LogState {
 
     fn run_command(&mut self, command: Command) -> Result<Output, RpcError> {
         self.check_delegation(&command)?;
+        self.check_allowance(&command)?;
         self.context.budget = Budget(self.context.options.maintenance_budget);
         match command {
             Command::CreateFile { file, retention } => self.create_file(file, retention),
+            Command::CreateChargedFile(request) => self.create_charged_file(request)?,
+            Command::UpdateAccounts(request) => self.update_accounts(request)?,
+            Command::FailRequests(requests) => self.fail_requests(requests),
             Command::DeleteFiles { files } => self.delete_files(files),
             Command::CloneFile { source, version, target, retention } => {
                 self.clone_file(source, version, target, retention)?;
@@ -142,6 +155,8 @@ impl LogState {
             Command::BeginEpoch(skip) => self.begin_epoch(|next| skip.count_skipped(next)),
             Command::RecordRename { revision } => self.record_rename(revision),
             Command::CloseTags(request) => self.close_tags(request)?,
+            Command::TrashFile(request) => return Ok(self.trash_file(request)),
+            Command::RestoreFile(request) => self.restore_file(request)?,
             Command::SetLeaseTimeout(timeout) => self.context.leases.timeout = Some(timeout),
             Command::OpenLease { client, secret, retry_timeout, caller } => {
                 return Ok(self.open_lease(&client, secret, retry_timeout, caller));
@@ -220,27 +235,27 @@ impl LogState {
         self.get_readable_file(id, &VersionSelector::Latest)
     }
 
-    /// Also returns a deleted file if `selector` is the number of one of its pinned versions.
+    /// Also returns a removed file if `selector` is the number of one of its pinned versions.
     fn get_readable_file(
         &self,
         id: FileId,
         selector: &VersionSelector,
     ) -> Result<Cow<'_, Arc<File>>> {
         let file = self.files.get(&id).filter(|file| match selector {
-            VersionSelector::Number(version) if file.is_deleted => file.is_pinned(*version),
-            _ => !file.is_deleted,
+            VersionSelector::Number(version) if file.is_removed() => file.is_pinned(*version),
+            _ => !file.is_removed(),
         });
         file.ok_or_else(|| describe_absent_file(id))
     }
 
-    /// Applies `update` to a file that has not been deleted.
+    /// Applies `update` to a file that has not been removed.
     fn update_file<T>(
         &mut self,
         id: FileId,
         update: impl FnOnce(&mut File, &mut Context) -> Result<T>,
     ) -> Result<T> {
         self.update_stored_file(id, |file, context| {
-            (!file.is_deleted).then(|| update(file, context))
+            (!file.is_removed()).then(|| update(file, context))
         })
         .flatten()
         .unwrap_or_else(|| Err(describe_absent_file(id)))

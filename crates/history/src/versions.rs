@@ -14,10 +14,11 @@ use imbl::OrdMap;
 use piecelog_proto::cluster::RetentionPolicy;
 use piecelog_proto::codec::compact;
 use piecelog_proto::publication::ChangeKind;
-use piecelog_proto::{Result, Version, format_error};
+use piecelog_proto::{InodeId, Result, Version, format_error};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::numbering::Numbering;
+use crate::accounts::Accounts;
 use crate::chunked_queue::ChunkedQueue;
 use crate::context::{Context, compute_deadline};
 
@@ -54,6 +55,9 @@ pub(crate) struct VersionLog {
     pub policy: RetentionPolicy,
     pub last_commit_ms: u64,
     pub ingested_bytes: u64,
+    /// The account that the size of the latest version is charged to.
+    #[serde(default)]
+    pub account: Option<InodeId>,
     /// A snapshot encodes it separately.
     #[serde(skip)]
     pub numbering: Numbering,
@@ -78,6 +82,7 @@ impl VersionLog {
             policy,
             last_commit_ms: 0,
             ingested_bytes: 0,
+            account: None,
             pending_timestamp: None,
             numbering: Numbering::default(),
             size_reductions: OrdMap::new(),
@@ -158,6 +163,12 @@ impl VersionLog {
         if context.has_feature_level(3) && self.infos.last().is_some_and(|info| size < info.size) {
             self.record_size_reduction(size);
         }
+        if let Some(account) = self.account
+            && let old_size = self.get_latest_info().size
+            && old_size != size
+        {
+            context.accounts.record_size(account, old_size, size);
+        }
         let previous_bytes = self.infos.last().map_or(0, |info| info.charged_bytes);
         self.infos.push(VersionInfo {
             kind,
@@ -172,6 +183,19 @@ impl VersionLog {
         context.totals.commit_count += u64::from(kind != ChangeKind::Create);
         context.totals.ingested_bytes = context.totals.ingested_bytes.saturating_add(written_bytes);
         context.totals.last_commit_ms = context.clock.now_ms;
+    }
+
+    pub fn set_account(&mut self, account: Option<InodeId>, accounts: &mut Accounts) {
+        let (size, old_account) = (self.get_latest_info().size, self.account);
+        self.account = account;
+        if let Some(directory) = old_account.filter(|_| old_account != account) {
+            accounts.record_size(directory, size, 0);
+            accounts.update_account(directory, |account| account.file_count -= 1);
+        }
+        if let Some(directory) = account.filter(|_| old_account != account) {
+            accounts.update_account(directory, |account| account.file_count += 1);
+            accounts.record_size(directory, 0, size);
+        }
     }
 
     /// Checks a restored log against itself and against the number of holders of each version.

@@ -15,7 +15,8 @@ use piecelog_proto::log::{
     AcquirePin, CloseLease, CommitImage, CommitResult, CreateHistory, DeleteHistories, LeaseHandle,
     OpenLease, PinnedVersion, RenewLease,
 };
-use piecelog_proto::publication::{AddTag, CloseTags, RemoveTag, SetRetention};
+use piecelog_proto::publication::{AddTag, RemoveTag, SetRetention};
+use piecelog_proto::trash::{RestoreHistory, TrashHistory};
 use piecelog_proto::{LeaseId, Request, RpcError, Version, format_error};
 use piecelog_rpc::Responder;
 
@@ -50,6 +51,7 @@ pub(super) fn describe_reused_sequence(output: Output) -> RpcError {
 
 implement_from_output! {
     (): Output::Done => ();
+    bool: Output::Exists(exists) => exists;
     LeaseId: Output::Lease(lease) => lease;
     Option<CommitResult>: Output::Committed(result) => Some(result), Output::Done => None;
     PinnedVersion: Output::Pinned(pinned) => pinned;
@@ -88,7 +90,8 @@ impl GroupRoutes<'_> {
         self.add_handler(add_timed_pin, |request| request.file.group);
         self.add_handler(create_history, |request| request.file.group);
         self.add_handler(change_at_path, |request| request.change.file.group);
-        self.add_async_handler(close_tags, |request| request.0.file.group);
+        self.add_handler(trash_history, |request| request.file.group);
+        self.add_async_handler(restore_history, |request| request.file.group);
         self.add_async_handler(delete_histories, |request| request.group);
     }
 }
@@ -190,9 +193,19 @@ fn add_timed_pin(group: Arc<LogGroup>, request: AddTimedPin, responder: Responde
 
 fn create_history(
     group: Arc<LogGroup>,
-    CreateHistory { file, clone_source, retention }: CreateHistory,
+    request: CreateHistory,
     responder: Responder<CreateHistory>,
 ) {
+    let CreateHistory { file, clone_source, retention, account } = request;
+    if account.is_some() {
+        let environment = group.context.environment.clone();
+        let creation = async move {
+            responder.respond(
+                group.execute_within_quota(Command::CreateChargedFile(request)).await.map(drop),
+            );
+        };
+        return environment.spawn(creation).detach();
+    }
     let command = match clone_source {
         None => Command::CreateFile { file: file.id, retention },
         Some((source, version)) => {
@@ -214,8 +227,10 @@ async fn delete_histories(group: Arc<LogGroup>, request: DeleteHistories) -> Res
     }
 }
 
-async fn close_tags(group: Arc<LogGroup>, CloseTags(request): CloseTags) -> Result<(), RpcError> {
-    group.replica.wait_for_read_barrier().await?;
-    group.replica.read_state().check_untagged(request)?;
-    group.replica.execute(Command::CloseTags(request)).await?.map(drop)
+fn trash_history(group: Arc<LogGroup>, request: TrashHistory, responder: Responder<TrashHistory>) {
+    group.propose_command(Command::TrashFile(request), responder);
+}
+
+async fn restore_history(group: Arc<LogGroup>, request: RestoreHistory) -> Result<(), RpcError> {
+    group.execute_within_quota(Command::RestoreFile(request)).await.map(drop)
 }

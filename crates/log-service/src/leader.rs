@@ -75,6 +75,7 @@ impl LogGroup {
                 () = replicate_lease_timeout(&self.context, &self.replica, leadership.term) => {}
                 () = self.expire_leases(leadership.term) => {}
                 () = self.upload_packs() => {}
+                () = self.resolve_shortages() => {}
             }
             *self.leader_state.lock() = None;
         }

@@ -24,6 +24,7 @@ mod path_changes;
 mod pins;
 mod queries;
 mod query_threads;
+mod quotas;
 mod sealing;
 mod service_clock;
 mod stale_reads;
@@ -83,6 +84,7 @@ impl LogService {
         routes.add_queries();
         routes.add_long_polls();
         routes.add_pin_requests();
+        routes.add_quota_requests();
         routes.add_delegation_requests();
         routes.add_tree_requests();
     }

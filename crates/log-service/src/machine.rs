@@ -14,18 +14,24 @@ use piecelog_raft::{DigestJob, SnapshotChunks, StateMachine};
 use piecelog_service::feature_level::FeatureLevels;
 use piecelog_service::lease_timeout::LeaseTimeouts;
 
+use crate::quotas::ShortageQueue;
+
 /// The second field is at least the tag revision of the first, and can be read without a lock.
-pub struct LogMachine(LogState, Arc<AtomicU64>);
+pub struct LogMachine(LogState, Arc<AtomicU64>, Arc<ShortageQueue>);
 
 impl LogMachine {
     /// Returns a function that creates the successive states of one replica.
     pub fn create_factory(group: GroupId, options: HistoryOptions) -> impl Fn() -> Self {
-        let tag_revision = Arc::<AtomicU64>::default();
-        move || Self(LogState::new(group, options.clone()), tag_revision.clone())
+        let (tag_revision, shortages) = <(Arc<AtomicU64>, Arc<ShortageQueue>)>::default();
+        move || Self(LogState::new(group, options.clone()), tag_revision.clone(), shortages.clone())
     }
 
     pub(super) fn share_tag_revision(&self) -> Arc<AtomicU64> {
         self.1.clone()
+    }
+
+    pub(super) fn share_shortages(&self) -> Arc<ShortageQueue> {
+        self.2.clone()
     }
 
     fn publish_tag_revision(&self) {
@@ -108,6 +114,9 @@ impl StateMachine for LogMachine {
     fn apply(&mut self, command: Command) -> Self::Output {
         let output = self.0.begin_command(command);
         self.publish_tag_revision();
+        if let Some(shortage) = self.0.take_shortage() {
+            self.2.push_shortage(shortage);
+        }
         output
     }
 
@@ -160,8 +169,13 @@ mod tests {
     #[test]
     fn the_names_of_fields_take_little_space_in_a_snapshot() {
         const FILE_COUNT: usize = 10_000;
-        let [mut machine, mut restored] = [(); 2]
-            .map(|()| LogMachine(LogState::new(GroupId(1), Default::default()), Arc::default()));
+        let [mut machine, mut restored] = [(); 2].map(|()| {
+            LogMachine(
+                LogState::new(GroupId(1), Default::default()),
+                Arc::default(),
+                Arc::default(),
+            )
+        });
         for file in (0..FILE_COUNT as u64).map(FileId) {
             machine.apply(Command::CreateFile { file, retention: Default::default() }).unwrap();
         }

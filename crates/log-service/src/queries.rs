@@ -12,6 +12,7 @@ use piecelog_proto::log::{
     GetAppliedIndex, GetFileStatus, GetRenameRevision, ResolveRead, VersionSelector,
 };
 use piecelog_proto::publication::{DiffVersions, GetRetention, ListVersions};
+use piecelog_proto::quota::ListAccounts;
 use piecelog_proto::reclamation::{
     GetPieceStates, ListDeadPieces, ListLiveChunks, LogEpoch, PieceState, WaitForAllVoters,
 };
@@ -83,7 +84,11 @@ impl GroupRoutes<'_> {
         self.add_handler(resolve_read, |request| request.file.group);
         self.add_handler(get_rename_revision, |request| request.file.group);
         self.add_linearizable(LogState::list_tags, |request| request.file.group);
-        self.add_linearizable(LogState::find_untagged_files, |request| request.group);
+        self.add_linearizable::<ListAccounts>(
+            |state, _| Ok(state.list_accounts()),
+            |request| request.group,
+        );
+        self.add_linearizable(LogState::describe_histories, |request| request.group);
         self.add_handler(list_versions, |request| request.file.group);
         self.add_handler(diff_versions, |request| request.file.group);
         self.add_linearizable::<GetRetention>(

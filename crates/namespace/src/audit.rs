@@ -3,7 +3,7 @@
 use piecelog_proto::access::Caller;
 use piecelog_proto::audit::{AuditRecord, MAX_ROOT_AUDIT_BYTES};
 use piecelog_proto::directory_tags::TreeKey;
-use piecelog_proto::namespace::{ChangeNamespace, Location, NamespaceChange};
+use piecelog_proto::namespace::{ChangeOptions, Location, NamespaceChange};
 use piecelog_proto::{ErrorKind, InodeId, Result};
 
 use crate::Namespace;
@@ -29,13 +29,14 @@ impl Namespace {
         self.add_audit_record(AuditRecord { path: Some(path), ..record });
     }
 
-    /// Describes `request` by the paths that it names before it is applied.
+    /// Describes `change` by the paths that it names before it is applied.
     pub(crate) fn draft_audit_records(
         &self,
-        request: &ChangeNamespace,
+        change: &NamespaceChange,
+        options: &ChangeOptions,
         unix_ms: u64,
     ) -> Vec<AuditRecord> {
-        let Some(caller) = &request.options.caller else { return Vec::new() };
+        let Some(caller) = &options.caller else { return Vec::new() };
         let draft = |action, location: &Location, target: Option<&Location>| AuditRecord {
             path: Some(self.tree.describe_entry(location).into()),
             target: target.map(|target| self.tree.describe_entry(target).into()),
@@ -46,10 +47,36 @@ impl Namespace {
                 .and_then(|inode| Some(inode.get_file()?.id)),
             ..AuditRecord::new(caller, unix_ms, action, "")
         };
-        match &request.change {
+        match change {
             // A client cancels a change with this one, which always fails.
             NamespaceChange::Remove { location } if *location == InodeId::ROOT.into() => Vec::new(),
             NamespaceChange::Remove { location } => vec![draft("rm", location, None)],
+            NamespaceChange::RemoveTree { location } => vec![draft("rm -r", location, None)],
+            NamespaceChange::RestoreFile { file, target } => {
+                vec![AuditRecord { file: Some(file.id), ..draft("trash restore", target, None) }]
+            }
+            NamespaceChange::EmptyTrash { path, removals } => {
+                let record = AuditRecord::new(
+                    caller,
+                    unix_ms,
+                    "trash empty",
+                    format!("{} files", removals.len()),
+                );
+                vec![AuditRecord { path: Some(path.as_str().into()), ..record }]
+            }
+            NamespaceChange::SetTrashPolicy { location, policy } => {
+                let detail = policy.map_or("inherited".into(), |policy| format!("{policy:?}"));
+                vec![AuditRecord { detail: detail.into(), ..draft("trash policy", location, None) }]
+            }
+            NamespaceChange::SetQuota { location, limits: Some(limits) } => {
+                vec![AuditRecord {
+                    detail: format!("{limits:?}").into(),
+                    ..draft("quota set", location, None)
+                }]
+            }
+            NamespaceChange::SetQuota { location, limits: None } => {
+                vec![draft("quota rm", location, None)]
+            }
             NamespaceChange::Rename { source, target, replace } => {
                 let [moved, replaced] =
                     [source, target].map(|location| self.tree.get_entry_inode(location).ok());

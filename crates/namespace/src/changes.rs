@@ -2,9 +2,9 @@
 
 use piecelog_proto::cluster::ClusterMap;
 use piecelog_proto::namespace::{
-    ChangeNamespace, ChangeOptions, EntryKind, Inode, Location, NamespaceChange,
+    ChangeNamespace, ChangeOptions, EntryKey, EntryKind, Inode, Location, NamespaceChange,
 };
-use piecelog_proto::{FileKey, Result, RpcError};
+use piecelog_proto::{FileKey, InodeId, Result, RpcError, require};
 
 use crate::permissions::check_permission;
 use crate::tree::{ChangeContext, describe_existing_entry, validate_mode};
@@ -22,10 +22,19 @@ impl Namespace {
             return Ok(ChangeProgress::Applied(result?));
         }
         let request_id = request.request_id;
+        if self.tree_removals.contains_key(&request_id) {
+            return Ok(ChangeProgress::RemovingTree);
+        }
         let context = context.with_options(&request.options);
-        let audit_drafts = self.draft_audit_records(&request, context.unix_ms);
+        let audit_drafts =
+            self.draft_audit_records(&request.change, &request.options, context.unix_ms);
         let result = match self.apply_change(request, recorded, map, context) {
             Ok(ChangeProgress::Applied(applied)) => Ok(applied),
+            Ok(ChangeProgress::RemovingTree) => {
+                // The removal is recorded at its start, because an error can leave it partly applied.
+                self.finish_audit_records(audit_drafts, &Ok(()));
+                return Ok(ChangeProgress::RemovingTree);
+            }
             Ok(progress) => return Ok(progress),
             Err(error) => Err(error),
         };
@@ -34,7 +43,7 @@ impl Namespace {
         Ok(ChangeProgress::Applied(result?))
     }
 
-    fn apply_change(
+    pub(crate) fn apply_change(
         &mut self,
         ChangeNamespace { request_id, change, options, .. }: ChangeNamespace,
         recorded: &RecordedRevisions,
@@ -49,23 +58,41 @@ impl Namespace {
         {
             return Ok(ChangeProgress::Pending { file });
         }
+        if let NamespaceChange::RestoreFile { file, .. } = change
+            && self.is_pending(file)
+        {
+            return Ok(ChangeProgress::Pending { file });
+        }
         check_permission(&self.tree, &change, &options)?;
         validate_mode(options.creation_mode)?;
         self.check_preconditions(&options.preconditions)?;
         self.protect_tagged_trees(&change)?;
+        self.tree.check_quotas(&change)?;
         if let Some(file) = self.find_blocking_file(&change) {
             return Ok(ChangeProgress::Pending { file });
         }
         let applied = match change {
             NamespaceChange::CreateFile { location, exist_ok } => {
-                let creation =
-                    Creation { request_id, location, exist_ok, clone_source: None, options };
+                let creation = Creation {
+                    request_id,
+                    location,
+                    exist_ok,
+                    clone_source: None,
+                    options,
+                    account: None,
+                };
                 return self.begin_creation(creation, map, context);
             }
             NamespaceChange::CloneFile { source, version, target: location } => {
                 let clone_source = Some((source, version));
-                let creation =
-                    Creation { request_id, location, exist_ok: false, clone_source, options };
+                let creation = Creation {
+                    request_id,
+                    location,
+                    exist_ok: false,
+                    clone_source,
+                    options,
+                    account: None,
+                };
                 return self.begin_creation(creation, map, context);
             }
             NamespaceChange::CreateDirectory { location, exist_ok } => {
@@ -110,7 +137,12 @@ impl Namespace {
                 inodes.into_iter().for_each(|inode| self.record_new_path(inode, context));
                 inodes[0].into()
             }
-            NamespaceChange::Remove { location } => {
+            NamespaceChange::RemoveTree { location }
+                if self.tree.get_entry_inode(&location)?.is_directory() =>
+            {
+                return self.begin_tree_removal(request_id, &location, options);
+            }
+            NamespaceChange::Remove { location } | NamespaceChange::RemoveTree { location } => {
                 let inode = self.tree.check_removal(&location)?;
                 if inode.link_count > 1
                     && let Some(progress) =
@@ -126,7 +158,21 @@ impl Namespace {
             NamespaceChange::SetExtendedAttribute { location, change } => {
                 self.tree.set_extended_attribute(&location, change, context)?.into()
             }
+            NamespaceChange::RestoreFile { file, target } => {
+                return self.begin_restoration(request_id, file, target, options, context);
+            }
+            NamespaceChange::EmptyTrash { removals, .. } => {
+                self.purge_files(&removals)?;
+                self.tree.get_existing_inode(InodeId::ROOT).into()
+            }
+            NamespaceChange::SetTrashPolicy { location, policy } => {
+                self.set_trash_policy(&location, policy)?.into()
+            }
+            NamespaceChange::SetQuota { location, limits } => {
+                self.tree.set_quota(&location, limits, context)?.into()
+            }
             NamespaceChange::LinkBackup { location, inode } => {
+                require!(context.is_legacy(), "the trash has replaced the backups of files");
                 let file = self.replace_unlinked_file(&location, inode, context)?;
                 AppliedChange { unlinked_file: Some(file), ..inode.into() }
             }
@@ -156,35 +202,43 @@ impl Namespace {
     ) -> AppliedChange {
         let (inode, entry, replaced) = self.tree.rename_inode(source, target, context);
         self.record_new_path(inode, context);
-        let unlinked_file = replaced.and_then(|inode| self.record_lost_entry(inode, context));
-        match unlinked_file {
-            Some(file) if context.feature_level < 2 => self.release_file(file, context),
-            Some(file) => {
+        let unlinked_file =
+            replaced.and_then(|inode| self.record_lost_entry(inode, &entry, context));
+        if let Some(file) = unlinked_file {
+            self.renames.record_rename(EntryKind::File(file), context.revision);
+            if matches!(context.feature_level, 2 | 3) {
                 self.begin_replacement(file, entry);
-                self.renames.record_rename(EntryKind::File(file), context.revision);
+            } else {
+                replaced.inspect(|inode| self.forget_backup(inode));
+                self.release_file(file, context);
             }
-            None => {}
         }
         AppliedChange { unlinked_file, ..inode.into() }
     }
 
     fn remove_entry(&mut self, location: &Location, context: ChangeContext) -> AppliedChange {
-        let inode = self.tree.remove_entry(location, context);
+        let (inode, entry) = self.tree.remove_entry(location, context);
         self.forget_backup(&inode);
-        let unlinked_file = self.record_lost_entry(inode, context);
+        let unlinked_file = self.record_lost_entry(inode, &entry, context);
         unlinked_file.inspect(|&file| self.release_file(file, context));
         AppliedChange { unlinked_file, ..inode.into() }
     }
 
-    fn record_new_path(&mut self, inode: Inode, context: ChangeContext) {
+    pub(crate) fn record_new_path(&mut self, inode: Inode, context: ChangeContext) {
         self.forget_backup(&inode);
         self.renames.record_rename(inode.kind, context.revision);
     }
 
-    /// Returns the file of `inode` if it has lost its last entry.
-    fn record_lost_entry(&mut self, inode: Inode, context: ChangeContext) -> Option<FileKey> {
+    /// Returns the file of `inode` if `entry` was its last one.
+    fn record_lost_entry(
+        &mut self,
+        inode: Inode,
+        entry: &EntryKey,
+        context: ChangeContext,
+    ) -> Option<FileKey> {
         if inode.link_count == 0 {
-            return inode.get_file();
+            self.trash.policies.remove(&inode.id);
+            return inode.get_file().inspect(|&file| self.record_removal(file, entry, context));
         }
         self.renames.record_rename(inode.kind, context.revision);
         None

@@ -6,7 +6,7 @@
 
 use piecelog_proto::cluster::{ClusterMap, compute_majority};
 use piecelog_proto::namespace::{ChangeOptions, EntryKind, Inode, Location, NamespaceChange};
-use piecelog_proto::{FileId, FileKey, GroupId, Result, Version, require};
+use piecelog_proto::{FileId, FileKey, GroupId, InodeId, Result, Version, require};
 use serde::{Deserialize, Serialize};
 
 use crate::permissions::check_permission;
@@ -20,6 +20,9 @@ pub struct Creation {
     pub(crate) exist_ok: bool,
     pub clone_source: Option<(FileKey, Version)>,
     pub(crate) options: ChangeOptions,
+    /// The directory whose quota the file is charged to.
+    #[serde(default)]
+    pub account: Option<InodeId>,
 }
 
 impl Namespace {
@@ -32,7 +35,9 @@ impl Namespace {
         if let Some(inode) = self.find_existing_file(&creation)? {
             return Ok(ChangeProgress::Applied(inode.into()));
         }
-        if let (None, Some(_)) = (creation.clone_source, context.author)
+        let creation =
+            Creation { account: self.tree.find_new_account(&creation.location), ..creation };
+        if let (None, None, Some(_)) = (creation.clone_source, creation.account, context.author)
             && let Some(file) = self.take_spare_file(map, context)
         {
             let id = self.link_new_file(&creation, file, context)?.id;
@@ -88,14 +93,19 @@ impl Namespace {
     /// Gives `file`, which has a history, its inode and its hold. It deletes the file after a failure.
     fn link_new_file(
         &mut self,
-        Creation { location, options, .. }: &Creation,
+        Creation { location, options, account, .. }: &Creation,
         file: FileKey,
         context: ChangeContext,
     ) -> Result<Inode> {
+        self.tree.check_entry_limits(location, 0).inspect_err(|_| self.delete_files([file]))?;
         if let Some(hold) = options.creation_hold {
             self.holds.add_created_file(hold, file).inspect_err(|_| self.delete_files([file]))?;
         }
-        Ok(self.tree.create_inode(location, EntryKind::File(file), options, context))
+        let inode = self.tree.create_inode(location, EntryKind::File(file), options, context);
+        if self.tree.find_account(inode.id) != *account {
+            self.tree.mark_unassigned(inode.id, context);
+        }
+        Ok(inode)
     }
 
     /// Returns the last of `file_count` new IDs.

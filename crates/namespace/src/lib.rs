@@ -3,7 +3,7 @@
 //!
 //! A file gets its inode only once its log group has created its history. Discarding the inode
 //! records an intent to delete the history. Every inode of a file therefore has a history, and
-//! every history has an entry, a hold or an intent, or is spare.
+//! every history has an entry, a hold or an intent, or is spare or in the trash.
 
 mod audit;
 mod changes;
@@ -22,16 +22,20 @@ mod snapshot;
 mod spare_files;
 #[cfg(test)]
 mod tests;
+mod trash;
 mod tree;
+mod tree_removals;
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
+use std::time::Duration;
 
 use imbl::{OrdMap, OrdSet};
 use piecelog_proto::audit::AuditLog;
 use piecelog_proto::cluster::ClusterMap;
 use piecelog_proto::namespace::{CacheId, ChangeNamespace, EntryKind, HoldFiles, Inode, Location};
 use piecelog_proto::publication::UntaggedFile;
+use piecelog_proto::trash::TrashHistory;
 use piecelog_proto::{FileId, FileKey, GroupId, InodeId, Result, RpcError};
 use serde::{Deserialize, Serialize};
 
@@ -51,12 +55,15 @@ use self::results::RecentResults;
 pub use self::snapshot::{NamespaceChunk, split_into_chunks};
 use self::spare_files::SpareFiles;
 pub use self::spare_files::{SPARE_FILE_TTL_MS, SpareOrder};
+pub use self::trash::{RemovedFile, Restoration, Trash};
 use self::tree::ChangeContext;
-pub use self::tree::{DirectoryTree, InodeRecord, ScopedTree};
+pub use self::tree::{AssignmentResult, DirectoryTree, InodeRecord, ScopedTree};
+pub use self::tree_removals::TreeRemoval;
 
 /// A file ID is its log group's ID followed by a counter of this many bits. The IDs of a group are
 /// therefore dense, and its tombstones merge into few ranges.
 const FILE_COUNTER_BITS: u32 = 40;
+const MAX_DEPARTING_FILE_COUNT: usize = 1024;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum NamespaceCommand {
@@ -94,6 +101,30 @@ pub enum NamespaceCommand {
     ExpireHolder {
         holder: u64,
     },
+    /// Reports the answer to an [`Intent::Trash`].
+    FinishTrashing {
+        request: TrashHistory,
+        is_kept: bool,
+    },
+    /// Reports the log group's final answer to the [`Intent::Restore`] with `revision`.
+    FinishRestoration {
+        file: FileKey,
+        revision: u64,
+        result: Result<()>,
+        unix_ms: u64,
+    },
+    /// Reports that the log groups know the accounts of the files at and below these inodes.
+    FinishAssignments(Vec<AssignmentResult>),
+    /// At least `elapsed` has passed since the previous such command.
+    ExpireTrash {
+        elapsed: Duration,
+    },
+    /// Has an output unless the removal has ended.
+    ContinueTreeRemoval {
+        request_id: u128,
+        unix_ms: u64,
+        recorded_revisions: RecordedRevisions,
+    },
     /// Records an [`Intent::CloseTags`] for each of `files` that is undecided or a backup.
     BeginClosing {
         files: Vec<UntaggedFile>,
@@ -128,6 +159,8 @@ pub enum ChangeProgress {
         inode: Inode,
         other: Option<Inode>,
     },
+    /// The request gets its result from a later [`NamespaceCommand::ContinueTreeRemoval`].
+    RemovingTree,
 }
 
 /// An idempotent step, mostly in a log group, which the leader repeats until it is answered.
@@ -140,7 +173,10 @@ pub enum Intent {
     Delete {
         last_id: FileId,
     },
-    /// Closes the tags of a replaced file, unless it was tagged since `tag_revision`.
+    /// Deletes a removed file, unless the trash keeps it.
+    Trash(TrashHistory),
+    Restore(Restoration),
+    /// Formats 2 and 3 closed the tags of a replaced file, unless it was tagged since `tag_revision`.
     CloseTags {
         tag_revision: u64,
     },
@@ -167,6 +203,11 @@ pub struct Namespace {
     /// A snapshot stores it separately, in chunks.
     #[serde(skip)]
     pub audit: AuditLog,
+    #[serde(default)]
+    pub trash: Trash,
+    /// By request ID.
+    #[serde(default)]
+    pub tree_removals: OrdMap<u128, TreeRemoval>,
     intents: OrdMap<FileKey, Intent>,
     /// The locations of the creations in `intents`.
     pending_locations: OrdMap<Location, FileKey>,
@@ -189,6 +230,8 @@ impl Namespace {
             replaced_files: ReplacedFiles::default(),
             directory_tags: DirectoryTags::default(),
             audit: AuditLog::default(),
+            trash: Trash::default(),
+            tree_removals: OrdMap::new(),
             intents: OrdMap::new(),
             pending_locations: OrdMap::new(),
             spare_files: SpareFiles::default(),
@@ -200,6 +243,19 @@ impl Namespace {
 
     pub fn has_intent(&self, file: FileKey) -> bool {
         self.intents.contains_key(&file)
+    }
+
+    /// Returns some of the removed files that their log groups are about to delete or trash.
+    pub fn list_departing_files(&self) -> Vec<FileKey> {
+        let intents = self.intents.iter().take(MAX_DEPARTING_FILE_COUNT);
+        let is_departure = |intent: &Intent| {
+            matches!(intent, Intent::Release | Intent::Trash(_) | Intent::Delete { .. })
+        };
+        intents.filter(|(_, intent)| is_departure(intent)).map(|(&file, _)| file).collect()
+    }
+
+    pub fn count_intents(&self) -> usize {
+        self.intents.len()
     }
 
     pub fn find_intent(&self, file: FileKey) -> Option<&Intent> {
@@ -219,6 +275,8 @@ impl Namespace {
     /// any histories that they created.
     pub fn skip_changes(&mut self, count: u64, map: &ClusterMap, feature_level: u32) {
         self.results.skip_results(count);
+        // A lost command may have ended them.
+        self.tree_removals.clear();
         // A lost command may have given a spare file a path, and a client may have written to it.
         self.discard_spare_files();
         if !self.tree.begin_command(0, feature_level).is_legacy() {
@@ -232,7 +290,6 @@ impl Namespace {
         }
     }
 
-    /// Only a `Change` has an output.
     pub fn apply(
         &mut self,
         command: NamespaceCommand,
@@ -267,6 +324,25 @@ impl Namespace {
                 for cache in caches {
                     self.caches.remove(&cache);
                 }
+            }
+            NamespaceCommand::FinishTrashing { request, is_kept } => {
+                self.finish_trashing(request, is_kept)
+            }
+            NamespaceCommand::FinishRestoration { file, revision, result, unix_ms } => {
+                self.finish_restoration(file, revision, result, begin_command(unix_ms));
+            }
+            NamespaceCommand::FinishAssignments(results) => {
+                results.into_iter().for_each(|result| self.tree.finish_assignment(result));
+            }
+            NamespaceCommand::ExpireTrash { elapsed } => self.expire_trash(elapsed),
+            NamespaceCommand::ContinueTreeRemoval { request_id, unix_ms, recorded_revisions } => {
+                let context = begin_command(unix_ms);
+                return Ok(self.continue_tree_removal(
+                    request_id,
+                    &recorded_revisions,
+                    map,
+                    context,
+                ));
             }
             NamespaceCommand::BeginClosing { files } => {
                 files.into_iter().for_each(|file| self.begin_closing(file));
@@ -305,16 +381,26 @@ impl Namespace {
         self.renames.record_rename(EntryKind::File(file), self.tree.get_revision());
     }
 
+    /// Deletes `files`, except those that the trash keeps.
     fn delete_files(&mut self, files: impl IntoIterator<Item = FileKey>) {
         for file in files {
-            self.tree.discard_inode(file.id.into());
-            self.intents.insert(file, Intent::Delete { last_id: file.id });
+            let intent = self.build_trash_intent(file).unwrap_or_else(|| {
+                self.tree.discard_inode(file.id.into());
+                Intent::Delete { last_id: file.id }
+            });
+            self.intents.insert(file, intent);
         }
     }
 }
 
 pub fn get_key_range(group: GroupId) -> RangeInclusive<FileKey> {
     FileKey { group, id: FileId(0) }..=FileKey { group, id: FileId(u64::MAX) }
+}
+
+/// Returns the key of the file whose inode has `id`, or `None` for the ID of another kind.
+pub fn find_file_key(id: InodeId) -> Option<FileKey> {
+    let group = GroupId((id.0 >> FILE_COUNTER_BITS).try_into().ok()?);
+    (group != GroupId::ROOT).then_some(FileKey { group, id: FileId(id.0) })
 }
 
 fn get_inode_range(group: GroupId) -> RangeInclusive<InodeId> {

@@ -77,7 +77,9 @@ impl ScopedTree<'_> {
                 self.check_move(source, target)?;
                 self.check_move(target, source)
             }
-            NamespaceChange::Remove { location } => self.check_unlink(location).map(drop),
+            NamespaceChange::Remove { location } | NamespaceChange::RemoveTree { location } => {
+                self.check_unlink(location).map(drop)
+            }
             NamespaceChange::SetAttributes { location, changes } => {
                 let inode = self.find_changeable_inode(location, true)?;
                 let is_permitted =
@@ -96,19 +98,21 @@ impl ScopedTree<'_> {
                 });
                 require_permission(is_permitted, "set this extended attribute of", location)
             }
-            NamespaceChange::LinkBackup { location, inode } => {
-                let permissions = inode.get_file().map(|file| self.get_file_permissions(file));
-                if let Some(file) = inode.get_file()
-                    && permissions.as_ref().is_some_and(|permissions| !permissions.has_inode)
-                {
-                    return Err(describe_removed_file(file));
+            NamespaceChange::RestoreFile { file, target } => {
+                let permissions = self.get_file_permissions(*file);
+                if !permissions.has_inode {
+                    return Err(describe_removed_file(*file));
                 }
-                let is_permitted = permissions.is_some_and(|permissions| {
-                    permissions.is_owned || (permissions.is_readable && permissions.is_writable)
-                });
-                require_permission(is_permitted, "keep a backup at", location)?;
-                self.check_unlink(location)?;
-                self.check_creation(location)
+                let is_permitted =
+                    permissions.is_owned || (permissions.is_readable && permissions.is_writable);
+                require_permission(is_permitted, "restore this file at", target)?;
+                self.check_creation(target)
+            }
+            NamespaceChange::EmptyTrash { .. }
+            | NamespaceChange::SetTrashPolicy { .. }
+            | NamespaceChange::SetQuota { .. }
+            | NamespaceChange::LinkBackup { .. } => {
+                Err(format_error!(PermissionDenied, "a restricted token may not make this change"))
             }
         }
     }

@@ -1,12 +1,9 @@
-//! Keeps a replaced file that has tags as the backup `NAME.~N~`.
+//! Replays how formats 2 and 3 kept a replaced file that has tags as the backup `NAME.~N~`.
 //!
-//! Only the file's log group knows whether it has tags. A rename therefore applies at once, and
-//! leaves the replaced file *undecided*, without a path. An undecided file or a backup is released
-//! only after its log group has *closed* its tags: it has none, and refuses new ones. A file that
-//! has tags instead becomes a backup.
-//!
-//! An [`Intent::CloseTags`] names the tag revision at which it may succeed, and ends only when it
-//! has succeeded or that revision has passed. A delayed request therefore has no effect.
+//! A rename left the replaced file *undecided*, without a path. An undecided file or a backup was
+//! released only after its log group had *closed* its tags: it had none, and refused new ones. From
+//! feature level 4, a backup is an ordinary file, and each unfinished [`Intent::CloseTags`] ends as
+//! a removal, so that the trash keeps a file with tags.
 
 use imbl::{OrdMap, OrdSet};
 use piecelog_proto::namespace::{EntryKey, EntryKind, Inode, Location, NamespaceChange};
@@ -74,10 +71,14 @@ impl Namespace {
         self.intents.remove(&file);
         let former_entry = self.replaced_files.undecided.remove(&file);
         if is_closed {
-            if self.replaced_files.backups.remove(&file).is_some() {
-                let entry = self.tree.get_entry(file.id.into()).expect("a backup has one entry");
+            let entry = former_entry.unwrap_or_else(|| {
+                self.replaced_files.backups.remove(&file);
+                let entry =
+                    self.tree.get_entry(file.id.into()).expect("a backup has one entry").clone();
                 self.tree.unlink_entry(entry.clone(), context);
-            }
+                entry
+            });
+            self.record_removal(file, &entry, context);
             self.release_file(file, context);
         } else if let Some(entry) = former_entry {
             self.tree.link_backup(file.id.into(), entry, context);
@@ -114,9 +115,6 @@ impl Namespace {
                     EntryKind::Directory => find_in_directory(target),
                     _ => find_closing_file(source),
                 }
-            }
-            NamespaceChange::LinkBackup { inode, .. } => {
-                inode.get_file().filter(|file| self.intents.get(file) == Some(&Intent::Release))
             }
             NamespaceChange::Link { source, .. } => find_closing_file(source),
             NamespaceChange::Exchange { source, target } => {

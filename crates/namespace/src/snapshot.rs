@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::directory_tags::ChunkId;
 use crate::legacy::LegacyChunk;
-use crate::{AppliedChange, Chunk, InodeRecord, Namespace, StoredTree};
+use crate::{AppliedChange, Chunk, InodeRecord, Namespace, RemovedFile, StoredTree};
 
 const ITEMS_PER_CHUNK: usize = 8192;
 /// The details of one inode can have 68 KiB, and an item of the directory tags about twice that.
@@ -33,6 +33,7 @@ pub enum NamespaceChunk {
     TaggedEntries(Vec<(ChunkId, (Chunk, u32))>),
     AuditRecords(Vec<(u64, Arc<AuditRecord>)>),
     DiscardedAuditTime(u64),
+    RemovedFiles(Vec<(FileKey, Arc<RemovedFile>)>),
 }
 
 /// Splits the items of a collection into the chunks of a snapshot.
@@ -86,6 +87,11 @@ impl Namespace {
             NamespaceChunk::AuditRecords,
         ))
         .chain(audit.discarded_unix_ms.map(NamespaceChunk::DiscardedAuditTime))
+        .chain(split_by_count(
+            take(&mut self.trash.files),
+            DETAILS_PER_CHUNK,
+            NamespaceChunk::RemovedFiles,
+        ))
         .chain(split_into_chunks(replaced_files.backups, NamespaceChunk::Backups))
         .chain(split_by_count(trees, DETAILS_PER_CHUNK, NamespaceChunk::TaggedTrees))
         .chain(split_by_count(
@@ -123,6 +129,9 @@ impl Namespace {
             NamespaceChunk::DiscardedAuditTime(unix_ms) => {
                 self.audit.discarded_unix_ms = Some(unix_ms)
             }
+            NamespaceChunk::RemovedFiles(files) => {
+                files.into_iter().for_each(|(file, record)| self.trash.insert_file(file, record));
+            }
             NamespaceChunk::Legacy(chunk) => self.restore_legacy_chunk(chunk),
         }
     }
@@ -132,14 +141,18 @@ impl Namespace {
         self.tree.validate()?;
         self.directory_tags.validate()?;
         let replaced = &self.replaced_files;
-        let states = (replaced.undecided.keys().map(|file| (file, false)))
-            .chain(replaced.backups.iter().map(|file| (file, true)));
+        let states =
+            (replaced.undecided.keys().chain(self.trash.files.keys()).map(|file| (file, false)))
+                .chain(replaced.backups.iter().map(|file| (file, true)));
         for (file, is_linked) in states {
             let record = self.tree.inodes.get(&InodeId::from(file.id));
             if record.is_none_or(|record| {
                 record.to_inode(file.id.into()).link_count != u32::from(is_linked)
             }) {
-                return Err(format!("the replaced file {} has the inode {record:?}", file.id));
+                return Err(format!(
+                    "the replaced or removed file {} has the inode {record:?}",
+                    file.id
+                ));
             }
         }
         Ok(())

@@ -98,7 +98,17 @@ impl Fixture {
                     if self.feature_level < 4 {
                         return Ok(EntryKind::File(file));
                     }
-                    self.finish_closing(file, 0, true);
+                    if let Some(&Intent::Restore(Restoration { revision, .. })) =
+                        self.namespace.find_intent(file)
+                    {
+                        let result = Ok(());
+                        self.apply_command(NamespaceCommand::FinishRestoration {
+                            file,
+                            revision,
+                            result,
+                            unix_ms: 1,
+                        });
+                    }
                 }
                 Err(RpcError::Failed(error)) => return Err(error.kind),
                 result => panic!("unexpected result {result:?}"),
@@ -138,12 +148,23 @@ impl Fixture {
         self.options = options;
     }
 
+    /// Answers the intent that deletes `file`, as if the file had a tag or none.
+    fn finish_deletion(&mut self, file: FileKey, has_tag: bool) {
+        self.apply_command(match self.namespace.intents[&file] {
+            Intent::Trash(request) => NamespaceCommand::FinishTrashing {
+                request,
+                is_kept: has_tag || request.keeps_untagged,
+            },
+            _ => NamespaceCommand::FinishDeletion { file },
+        });
+    }
+
     fn list_deletions(&self) -> Vec<FileKey> {
         let deletions = self
             .namespace
             .intents
             .iter()
-            .filter(|(_, intent)| matches!(intent, Intent::Delete { .. }));
+            .filter(|(_, intent)| matches!(intent, Intent::Delete { .. } | Intent::Trash(_)));
         deletions.map(|(&file, _)| file).collect()
     }
 }
@@ -266,8 +287,6 @@ fn a_rename_moves_a_subtree_and_deletes_a_replaced_file() {
     fixture.apply_change(build_rename("/replaced", "/replaced", true)).unwrap();
     assert_eq!(fixture.get_kind("/a"), Err(ErrorKind::NotFound));
     assert_eq!(fixture.get_kind("/replaced"), Ok(EntryKind::File(moved)));
-    assert_eq!(fixture.list_deletions(), []);
-    fixture.finish_closing(replaced, 0, true);
     assert_eq!(fixture.list_deletions(), [replaced]);
 }
 

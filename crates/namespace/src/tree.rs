@@ -9,6 +9,7 @@ mod attributes;
 mod backup_names;
 mod changes;
 mod file_listing;
+mod quotas;
 mod resolution;
 pub(crate) mod scoped;
 mod stored_inode;
@@ -29,6 +30,8 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use self::attributes::SETGID_BIT;
 pub(crate) use self::changes::ChangeContext;
+pub use self::quotas::AssignmentResult;
+use self::quotas::Quotas;
 pub(crate) use self::resolution::MAX_FOLLOWED_LINK_COUNT;
 use self::resolution::Resolution;
 use self::scoped::FormerEntry;
@@ -78,6 +81,8 @@ pub struct DirectoryTree {
     revision: u64,
     #[serde(default)]
     pub(crate) feed: Feed,
+    #[serde(default)]
+    quotas: Quotas,
     /// An item for each file that has lost its last entry at feature level 4.
     #[serde(default)]
     former_entries: OrdMap<InodeId, FormerEntry>,
@@ -95,6 +100,7 @@ impl DirectoryTree {
             last_inode_id: InodeId::ROOT,
             revision: FIRST_REVISION,
             feed: Feed::default(),
+            quotas: Quotas::default(),
             former_entries: OrdMap::new(),
         }
     }
@@ -322,7 +328,19 @@ impl DirectoryTree {
         successors(entry, |entry| self.get_entry(entry.directory))
     }
 
-    fn build_path(&self, entry: &EntryKey) -> String {
+    /// Iterates over `directory` and its ancestors.
+    pub(crate) fn iter_directories(&self, directory: InodeId) -> impl Iterator<Item = InodeId> {
+        successors(Some(directory), |&id| Some(self.get_entry(id)?.directory))
+    }
+
+    /// Returns the first entry below `directory` that has no entries itself.
+    pub(crate) fn find_first_leaf(&self, directory: InodeId) -> Option<&EntryKey> {
+        let find_first_child = |id| self.iter_children(id, "").next();
+        let path = successors(find_first_child(directory), |&(_, &id)| find_first_child(id));
+        path.last().map(|(entry, _)| entry)
+    }
+
+    pub(crate) fn build_path(&self, entry: &EntryKey) -> String {
         let names = Vec::from_iter(self.iter_ancestry(Some(entry)).map(|entry| &*entry.name));
         names.into_iter().rev().flat_map(|name| ["/", name]).collect()
     }

@@ -32,6 +32,10 @@ pub enum ErrorKind {
     NotADirectory,
     IsADirectory,
     DirectoryNotEmpty,
+    /// The change would take a directory past its quota.
+    QuotaExceeded,
+    /// The two paths of a rename or a hard link have different quotas.
+    CrossQuota,
 }
 
 /// The failure of an operation.

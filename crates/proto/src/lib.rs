@@ -29,6 +29,7 @@ pub mod namespace;
 pub mod path;
 pub mod plan;
 pub mod publication;
+pub mod quota;
 mod range;
 pub mod reclamation;
 pub mod record;
@@ -38,6 +39,7 @@ pub mod shard;
 pub mod size;
 pub mod statistics;
 pub mod storage;
+pub mod trash;
 pub mod usage;
 
 pub use error::{Error, ErrorKind, Result, RpcError};

@@ -28,8 +28,8 @@ use crate::compaction::{CompactionBacklog, ImageCopy, SealStatus};
 use crate::plan::ReadPlan;
 use crate::record::Record;
 use crate::{
-    ByteRange, FileId, FileKey, GroupId, LeaseId, Result, Sequence, Version, define_methods,
-    format_error,
+    ByteRange, FileId, FileKey, GroupId, InodeId, LeaseId, Result, Sequence, Version,
+    define_methods, format_error,
 };
 
 define_methods! {
@@ -261,6 +261,9 @@ pub struct CreateHistory {
     pub clone_source: Option<(FileKey, Version)>,
     /// The root group's policy, because the recipient's map may be outdated.
     pub retention: RetentionPolicy,
+    /// The directory whose [quota](crate::quota) the file is charged to.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub account: Option<InodeId>,
 }
 
 /// Deletes the histories of `files`, except for their pinned versions, and forbids creating any

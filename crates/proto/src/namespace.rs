@@ -25,7 +25,6 @@ define_methods! {
     200, Reader: Lookup => ResolvedInode;
     201, Reader: ListDirectory => DirectoryPage;
     202, Writer: GetResultCount => u64;
-    203, Writer: ChangeNamespace => Inode;
     204, Reader: HoldFiles => ();
     205, Reader: FindPaths => Vec<Option<StorePath>>;
     206, Reader: WatchNamespace => WatchResult;

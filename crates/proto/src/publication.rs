@@ -11,7 +11,7 @@ use crate::codec::compact;
 use crate::limits::MAX_NAME_BYTES;
 use crate::log::{FileStatus, RequestHeader, VersionSelector};
 use crate::path::StorePath;
-use crate::{ByteRange, FileId, FileKey, GroupId, Result, Version, define_methods, format_error};
+use crate::{ByteRange, FileKey, Result, Version, define_methods, format_error};
 
 define_methods! {
     900, Writer: AddTag => Version;
@@ -23,8 +23,6 @@ define_methods! {
     906, Reader: DiffVersions => DiffPage;
     907, Writer: SetRetention => ();
     908, Reader: GetRetention => RetentionPolicy;
-    909, Node: FindUntaggedFiles => Vec<UntaggedFile>;
-    910, Node: CloseTags => ();
     913, Writer: ChangeAtPath => Option<Version>;
 }
 
@@ -155,25 +153,13 @@ pub struct Tag {
     pub ttl: Option<Duration>,
 }
 
-/// Returns those of `files` that have no tag, or have been deleted.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct FindUntaggedFiles {
-    pub group: GroupId,
-    /// At most [`MAX_PAGE_ITEMS`].
-    pub files: Vec<FileId>,
-}
-
+/// Only the commands and snapshots of formats 2 and 3 have it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct UntaggedFile {
     pub file: FileKey,
     /// A tag revision at which the file had no tag. It starts at 0, and every new tag raises it.
     pub tag_revision: u64,
 }
-
-/// Makes a file without tags refuse every later tag with `NotFound`. Fails with `Conflict` if its
-/// tag revision has changed. Every repetition has the same outcome.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct CloseTags(pub UntaggedFile);
 
 /// A long poll that returns once `selector` selects a version of at least `min_version`, or `None`
 /// after `poll_timeout`. A version number is reached even if that version has expired.

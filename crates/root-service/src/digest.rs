@@ -26,6 +26,8 @@ pub(crate) fn compute_digest(state: &RootMachine) -> u64 {
         digest.add_record("details", (inode.id, link_target, extended_attributes));
     }
     state.namespace.directory_tags.add_to_digest(&mut digest);
+    state.namespace.trash.add_to_digest(&mut digest);
+    tree.add_quotas_to_digest(&mut digest);
     add_map(&mut digest, &state.membership.map);
     digest.value()
 }

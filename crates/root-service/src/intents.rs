@@ -6,10 +6,13 @@ use std::time::Duration;
 use futures::future::OptionFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use piecelog_namespace::{Creation, Intent, NamespaceCommand, SPARE_FILE_TTL_MS, SpareOrder};
+use piecelog_namespace::{
+    Creation, Intent, NamespaceCommand, Restoration, SPARE_FILE_TTL_MS, SpareOrder,
+};
 use piecelog_proto::log::{CreateHistory, DeleteHistories};
-use piecelog_proto::publication::{CloseTags, FindUntaggedFiles, UntaggedFile};
-use piecelog_proto::{ErrorKind, FileKey, RpcError};
+use piecelog_proto::publication::UntaggedFile;
+use piecelog_proto::trash::RestoreHistory;
+use piecelog_proto::{FileKey, Result, RpcError};
 use piecelog_raft::Replica;
 use piecelog_service::NodeContext;
 use tokio::time::{Instant, sleep_until};
@@ -107,12 +110,17 @@ async fn execute_intent(
 ) -> Result<(), RpcError> {
     let context = &service.context;
     let command = match intent {
-        Intent::Create(Creation { clone_source, .. }) => {
+        Intent::Create(Creation { clone_source, account, .. }) => {
             let retention = replica.read_state().membership.map.settings.retention;
-            create_history(context, CreateHistory { file, clone_source, retention }).await?
+            create_history(context, CreateHistory { file, clone_source, retention, account })
+                .await?
         }
         Intent::Prepare(SpareOrder { retention, .. }) => {
-            create_history(context, CreateHistory { file, clone_source: None, retention }).await?
+            create_history(
+                context,
+                CreateHistory { file, clone_source: None, retention, account: None },
+            )
+            .await?
         }
         Intent::Delete { last_id } => {
             service.hold_captured_file(file).await?;
@@ -124,42 +132,38 @@ async fn execute_intent(
             service.wait_for_caches(|_| vec![file.id.into()]).await?;
             NamespaceCommand::FinishRelease { file }
         }
+        Intent::Trash(request) => {
+            service.hold_captured_file(file).await?;
+            let is_kept = context.call_group(file.group, &request).await?;
+            NamespaceCommand::FinishTrashing { request, is_kept }
+        }
+        Intent::Restore(Restoration { revision, account, .. }) => {
+            let request = RestoreHistory { file, revision, account };
+            let result = require_final_answer(context.call_group(file.group, &request).await)?;
+            let unix_ms = context.environment.get_unix_ms();
+            NamespaceCommand::FinishRestoration { file, revision, result, unix_ms }
+        }
         Intent::CloseTags { tag_revision } => {
-            close_tags(context, UntaggedFile { file, tag_revision }).await?
+            let attempt = UntaggedFile { file, tag_revision };
+            let unix_ms = context.environment.get_unix_ms();
+            NamespaceCommand::FinishClosing { attempt, is_closed: true, unix_ms }
         }
     };
     replica.execute(RootCommand::Namespace(command)).await?.map(drop)
 }
 
-async fn close_tags(
-    context: &NodeContext,
-    attempt: UntaggedFile,
-) -> Result<NamespaceCommand, RpcError> {
-    let FileKey { group, id } = attempt.file;
-    let is_closed = match context.call_group(group, &CloseTags(attempt)).await {
-        Err(RpcError::Failed(error)) if error.kind == ErrorKind::Conflict => false,
-        result => result.map(|()| true)?,
-    };
-    if !is_closed {
-        // The tags that caused the conflict may have ended, in which case no backup is needed.
-        let files =
-            context.call_group(group, &FindUntaggedFiles { group, files: vec![id] }).await?;
-        if files.iter().any(|file| file.tag_revision > attempt.tag_revision) {
-            return Ok(NamespaceCommand::BeginClosing { files });
-        }
+fn require_final_answer(response: Result<(), RpcError>) -> Result<Result<()>, RpcError> {
+    match response {
+        Err(RpcError::Failed(error)) => Ok(Err(error)),
+        response => response.map(Ok),
     }
-    let unix_ms = context.environment.get_unix_ms();
-    Ok(NamespaceCommand::FinishClosing { attempt, is_closed, unix_ms })
 }
 
 async fn create_history(
     context: &NodeContext,
     request: CreateHistory,
 ) -> Result<NamespaceCommand, RpcError> {
-    let result = match context.call_group(request.file.group, &request).await {
-        Err(RpcError::Failed(error)) => Err(error),
-        result => Ok(result?),
-    };
+    let result = require_final_answer(context.call_group(request.file.group, &request).await)?;
     let unix_ms = context.environment.get_unix_ms();
     Ok(NamespaceCommand::FinishCreation { file: request.file, result, unix_ms })
 }

@@ -4,7 +4,6 @@
 
 mod administration;
 mod audit;
-mod backups;
 mod cache_leases;
 mod cache_requests;
 mod controller;
@@ -18,6 +17,7 @@ mod losses;
 mod lost_deletions;
 mod machine;
 mod path_requests;
+mod quotas;
 mod removals;
 mod rename_order;
 mod restricted_queries;
@@ -29,6 +29,8 @@ mod tag_requests;
 mod temporary_files;
 pub mod token;
 mod tokens;
+mod trash;
+mod tree_removals;
 mod version_hints;
 
 use std::collections::BTreeMap;
@@ -100,6 +102,7 @@ pub struct RootService {
     version_hints: version_hints::VersionHints,
     storage_batches: storage_batches::StorageBatches,
     tag_leader: tag_leader::TagLeader,
+    quota_leader: tokio::sync::Mutex<quotas::QuotaLeader>,
     /// With the term to which they belong.
     cache_leases: Mutex<Option<(u64, cache_leases::CacheLeases)>>,
     chunk_index: Arc<tokio::sync::Mutex<piecelog_namespace::ChunkIndex>>,
@@ -134,6 +137,7 @@ impl RootService {
             version_hints: Default::default(),
             storage_batches: Default::default(),
             tag_leader: Default::default(),
+            quota_leader: Default::default(),
             cache_leases: Mutex::default(),
             chunk_index: Arc::default(),
             usage: Mutex::default(),
@@ -149,6 +153,8 @@ impl RootService {
         self.register_path_requests(router);
         self.register_cache_requests(router);
         self.register_tag_requests(router);
+        self.register_trash_requests(router);
+        self.register_quota_requests(router);
         self.register_administration(router);
         self.register_audit_requests(router);
         self.add_peer_handler(router, Self::release_holds);
@@ -184,7 +190,9 @@ impl RootService {
                     let _ = service.record_token_key().await;
                 },
                 intents::drive_intents(service, replica),
-                service.remove_untagged_backups(),
+                service.expire_trash(replica, term),
+                service.drive_tree_removals(replica),
+                service.assign_accounts(replica),
                 service.repeat_deletions_after_migration(replica),
                 intents::expire_spare_files(&service.context, replica),
                 service.record_renames(replica),

@@ -228,6 +228,20 @@ impl RootService {
                         break result?;
                     }
                 }
+                ChangeProgress::RemovingTree => {
+                    let find_result =
+                        |namespace: &Namespace| namespace.results.find_result(&request);
+                    let id = &request.request_id;
+                    let end =
+                        self.wait_until(|namespace| !namespace.tree_removals.contains_key(id));
+                    let message = "the servers are still removing the tree";
+                    end.await.map_err(|_| RpcError::Interrupted(message.into()))?;
+                    if let Some(result) =
+                        self.read_namespace(find_result).map_err(describe_interruption)??
+                    {
+                        break result?;
+                    }
+                }
                 ChangeProgress::Announced { inode, other } => {
                     let records =
                         self.wait_for_announcement([inode].into_iter().chain(other).collect());
@@ -239,14 +253,24 @@ impl RootService {
             }
         };
         if let Some(file) = applied.unlinked_file {
-            // The file must have its backup name, or refuse the writes of open handles. For the author
-            // of a cache, it counts as held.
+            // The file must refuse the writes of open handles. For the author of a cache, it counts as held.
             let decision = self.wait_until(|namespace| match namespace.find_intent(file) {
-                Some(Intent::Release | Intent::Delete { .. }) => request.options.author.is_some(),
-                intent => intent.is_none(),
+                Some(Intent::Restore(_)) | None => true,
+                Some(_) => request.options.author.is_some(),
             });
             decision.await.map_err(describe_interruption)?;
             self.wait_for_rename_records([file.group]).await.map_err(describe_interruption)?;
+        }
+        if let NamespaceChange::EmptyTrash { removals, .. } = &request.change {
+            let deletions = self.wait_until(|namespace| {
+                !removals.iter().any(|removal| namespace.has_intent(removal.file))
+            });
+            deletions.await.map_err(describe_interruption)?;
+        }
+        if let NamespaceChange::SetQuota { .. } = request.change {
+            let assignment =
+                self.wait_until(|namespace| !namespace.tree.is_unassigned(applied.inode.id));
+            assignment.await.map_err(describe_interruption)?;
         }
         Ok(applied.inode)
     }
@@ -318,7 +342,10 @@ impl RootService {
         Ok(query(&replica.read_state().namespace))
     }
 
-    async fn wait_until(&self, condition: impl Fn(&Namespace) -> bool) -> Result<(), RpcError> {
+    pub(super) async fn wait_until(
+        &self,
+        condition: impl Fn(&Namespace) -> bool,
+    ) -> Result<(), RpcError> {
         let mut applied_index = self.get_replica()?.watch_applied_index();
         let deadline = tokio::time::Instant::now() + INTENT_TIMEOUT;
         let mut waiter = None;
@@ -334,7 +361,7 @@ impl RootService {
 }
 
 fn is_deleting(namespace: &Namespace, file: FileKey) -> bool {
-    matches!(namespace.find_intent(file), Some(Intent::Delete { .. }))
+    matches!(namespace.find_intent(file), Some(Intent::Delete { .. } | Intent::Trash(_)))
 }
 
 /// Once a request may have been logged, a failure to wait is not a refusal.

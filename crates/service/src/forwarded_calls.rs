@@ -16,7 +16,8 @@ use piecelog_proto::log::{
     CreateHistory, DeleteHistories, GetFileStatus, RecordRename, RenewLease,
 };
 use piecelog_proto::namespace::Lookup;
-use piecelog_proto::publication::{CloseTags, FindUntaggedFiles};
+use piecelog_proto::quota::{ListAccounts, RequestAllowance, UpdateAccounts};
+use piecelog_proto::trash::{DescribeHistories, RestoreHistory, TrashHistory};
 use piecelog_proto::{GroupId, Request, Role, RpcError};
 use piecelog_rpc::Router;
 use serde::{Deserialize, Serialize};
@@ -50,20 +51,24 @@ macro_rules! define_forwardable_requests {
 }
 
 define_forwardable_requests!(
-    CloseTags,
     CreateHistory,
     DeleteHistories,
     EndTrees,
+    DescribeHistories,
     FindLockConflict,
-    FindUntaggedFiles,
     FinishVoterChange,
     GetFilePermissions,
     GetFileStatus,
     GetGroupAssignment,
     HoldVersions,
+    ListAccounts,
     Lookup,
     RecordRename,
-    RenewLease
+    RenewLease,
+    RequestAllowance,
+    RestoreHistory,
+    TrashHistory,
+    UpdateAccounts
 );
 
 /// Makes the recipient send `request` to the leader of `group`.

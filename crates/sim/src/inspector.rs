@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
-use piecelog_client::{Client, ClientOptions, EntryKind, File};
+use piecelog_client::{Client, ClientOptions, File};
 use piecelog_proto::cluster::{ClusterMap, NodeState};
 
 use piecelog_proto::log::GetLogStatus;
@@ -235,16 +235,10 @@ impl Inspector {
     }
 
     async fn remove_files(&self) -> Result<()> {
-        let mut directories = vec![String::from("/")];
-        while let Some(directory) = directories.pop() {
-            for entry in self.client.list(&directory).await? {
-                let path = format!("{directory}/{}", entry.name);
-                match entry.kind {
-                    EntryKind::Directory => directories.push(path),
-                    _ => self.client.remove(&path).await?,
-                }
-            }
+        for entry in self.client.list("/").await? {
+            self.client.remove_tree(&format!("/{}", entry.name)).await?;
         }
+        self.client.empty_trash("/").await?;
         Ok(())
     }
 }

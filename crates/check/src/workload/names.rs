@@ -55,7 +55,7 @@ impl Actor<'_> {
         Ok(())
     }
 
-    /// Tags a file during a rename over it, and then looks for the tag in the file's backup.
+    /// Tags a file during a rename over it, and then restores it from the trash to look for the tag.
     pub(super) async fn rename_over_file(&mut self) -> Result<()> {
         let (client, [source, path]) =
             (self.session.client, [(); 2].map(|()| self.generate_path()));
@@ -77,9 +77,12 @@ impl Actor<'_> {
         let rename =
             self.record_path_call(&path, Call::RenameOver, client.rename(&source, &path, true));
         join(rename, add_tag).await.0?;
-        let (call, backup) =
-            (Call::LookupBackup { tag: name.clone() }, format!("{path}.~1~@{name}"));
-        self.record_path_call(&path, call, client.pin(&backup)).await?;
+        let backup_path = format!("{path}.backup");
+        let pin_backup = async {
+            client.restore_from_trash(&path, Some(&backup_path), None).await?;
+            client.pin(&format!("{backup_path}@{name}")).await
+        };
+        self.record_path_call(&path, Call::LookupBackup { tag: name.clone() }, pin_backup).await?;
         let call = Call::RemoveTag { name: name.clone() };
         self.session.record_version(&handle, call, handle.file.remove_tag(&name)).await
     }

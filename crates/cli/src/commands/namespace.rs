@@ -2,14 +2,11 @@
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
-use futures::TryStreamExt;
-use piecelog_client::{Client, DirectoryEntry, EntryKind, ErrorKind};
+use piecelog_client::{Client, EntryKind, ErrorKind};
 use piecelog_proto::path::StorePath;
 use serde_json::json;
 
 use crate::arguments::{GlobalOptions, resolve_target};
-
-const MAX_CONCURRENT_REMOVALS: usize = 64;
 
 #[derive(Args)]
 pub struct CreateCommand {
@@ -72,7 +69,7 @@ impl LinkCommand {
 pub struct RemoveCommand {
     /// File or directory
     path: String,
-    /// Also remove everything below a directory, one entry at a time
+    /// Also remove everything below a directory, which the servers finish even if this command ends
     #[arg(long, short)]
     recursive: bool,
 }
@@ -82,25 +79,14 @@ impl RemoveCommand {
         if self.recursive && client.get_entry_kind(&self.path).await? == EntryKind::Directory {
             let directory = StorePath::parse(&self.path)?;
             ensure!(directory.as_str() != "/", "cannot remove the root directory");
-            let removal = remove_entries(client, directory.as_str()).await;
+            let removal = client.remove_tree(directory.as_str()).await;
             removal.with_context(|| format!("{:?} may be partly removed", self.path))?;
+        } else {
+            client.remove(&self.path).await?;
         }
-        client.remove(&self.path).await?;
         options.print_change(&json!({ "path": self.path }), "");
         Ok(())
     }
-}
-
-async fn remove_entries(client: &Client, directory: &str) -> Result<()> {
-    let get_path = |entry: &DirectoryEntry| format!("{directory}/{}", entry.name);
-    let entries = client.list(directory).await?;
-    for entry in entries.iter().filter(|entry| entry.kind == EntryKind::Directory) {
-        Box::pin(remove_entries(client, &get_path(entry))).await?;
-    }
-    let paths = futures::stream::iter(entries.iter().map(get_path).map(Ok));
-    Ok(paths
-        .try_for_each_concurrent(MAX_CONCURRENT_REMOVALS, async |path| client.remove(&path).await)
-        .await?)
 }
 
 #[derive(Args)]
@@ -109,7 +95,7 @@ pub struct MoveCommand {
     source: String,
     /// Its new path or, with a final slash, its new directory; missing directories are created
     target: String,
-    /// Replace an existing target, which is deleted, or kept as TARGET.~N~ if it has tags
+    /// Replace an existing target, which goes to the trash if it has tags
     #[arg(long, short = 'f', visible_alias = "force")]
     replace: bool,
 }

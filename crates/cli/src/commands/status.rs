@@ -192,16 +192,21 @@ fn format_file_name(file: &FileUsage) -> String {
 
 fn format_file_usage(data_usage: &DataUsage) -> String {
     let format_row = |name, usage: SpaceUsage| {
-        let [visible, history, tagged, pinned] =
-            [usage.visible_bytes, usage.history_bytes, usage.tagged_bytes, usage.pinned_bytes]
-                .map(format_size);
-        [name, visible, history, tagged, pinned]
+        let [visible, history, tagged, pinned, trash] = [
+            usage.visible_bytes,
+            usage.history_bytes,
+            usage.tagged_bytes,
+            usage.pinned_bytes,
+            usage.trash_bytes,
+        ]
+        .map(format_size);
+        [name, visible, history, tagged, pinned, trash]
     };
     let total_name = if data_usage.is_complete { "all files" } else { "all available files" };
     let total_row = format_row(total_name.to_owned(), data_usage.total);
     let files = data_usage.files.iter().take(MAX_USAGE_ROW_COUNT);
     let rows = files.map(|file| format_row(format_file_name(file), file.usage)).chain([total_row]);
-    format_table(["FILE", ">VISIBLE", ">HISTORY", ">TAGGED", ">PINNED"], rows)
+    format_table(["FILE", ">VISIBLE", ">HISTORY", ">TAGGED", ">PINNED", ">TRASH"], rows)
 }
 
 fn format_held_versions(files: &[FileUsage]) -> String {

@@ -138,9 +138,10 @@ fn a_rerun_keeps_old_tags_and_wakes_waiters_on_the_path() {
 
     cli.run_with_input("put - /new", "second run");
     cli.run("mv /new /grid --replace");
-    assert_eq!(cli.run("read /grid.~1~@step-1"), "first run");
+    assert_eq!(cli.run("trash restore /grid --to /old"), "/old");
+    assert_eq!(cli.run("read /old@step-1"), "first run");
     cli.assert_failure("read /grid@step-1", 1, "step-1");
-    cli.run("tag add /grid.~1~ step-2");
+    cli.run("tag add /old step-2");
     cli.run("rm /grid");
     cli.run_with_input("put - /grid", "third run");
     cli.run("tag add /grid step-2");

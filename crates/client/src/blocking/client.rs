@@ -13,9 +13,9 @@ use super::{File, Snapshot};
 use crate::config::load_config_again;
 use crate::observed_versions::ObservedVersions;
 use crate::{
-    ClientOptions, ClusterAccess, DirectoryEntry, DirectoryTag, EntryKind, FileKey, FileStatus,
-    NewTag, Observations, Result, TreeDifference, Version, VersionSelector,
-    describe_current_process, get_host_name,
+    ClientOptions, ClusterAccess, DirectoryEntry, DirectoryTag, EntryKind, FileId, FileKey,
+    FileStatus, NewTag, Observations, QuotaLimits, QuotaStatus, Result, TrashEntry, TrashPolicy,
+    TreeDifference, Version, VersionSelector, describe_current_process, get_host_name,
 };
 
 /// A connection to a cluster. It closes when it and all of its files have been dropped.
@@ -131,6 +131,15 @@ impl Client {
         fn list(path: &str) -> Vec<DirectoryEntry>;
         fn rename(source: &str, target: &str, replace: bool) -> ();
         fn remove(path: &str) -> ();
+        fn remove_tree(path: &str) -> ();
+        fn set_quota(path: &str, limits: QuotaLimits) -> ();
+        fn remove_quota(path: &str) -> ();
+        fn list_quotas(path: &str) -> Vec<QuotaStatus>;
+        fn list_trash(path: &str) -> Vec<TrashEntry>;
+        fn restore_from_trash(path: &str, target: Option<&str>, file_id: Option<FileId>) -> Vec<String>;
+        fn empty_trash(path: &str) -> Vec<TrashEntry>;
+        fn get_trash_policy(path: &str) -> TrashPolicy;
+        fn set_trash_policy(path: &str, policy: Option<TrashPolicy>) -> ();
         fn create_directory(path: &str, exist_ok: bool) -> ();
         fn add_directory_tag(path: &str, tag: NewTag) -> Version;
         fn add_collective_directory_tag(

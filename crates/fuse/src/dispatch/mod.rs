@@ -184,8 +184,8 @@ impl AsyncFilesystem for Dispatcher {
         self.set_attributes(context, number, changes, handle).await
     }
 
-    async fn statfs(&self, _: &RequestContext, _: INodeNo) -> Result<StatfsResponse> {
-        Ok(self.namespace.get_statistics().await)
+    async fn statfs(&self, _: &RequestContext, number: INodeNo) -> Result<StatfsResponse> {
+        Ok(self.namespace.get_statistics(number).await)
     }
 
     async fn mkdir(
@@ -322,7 +322,6 @@ impl AsyncFilesystem for Dispatcher {
         let deadline = Instant::now() + self.client.options().timeout;
         let (node, flags, open) = loop {
             let (path, mut flags) = (self.namespace.locate_child(parent, name)?, flags);
-            self.namespace.link_backup(context.pid(), context.uid(), &path).await?;
             let directory = self.kernel.get_node(parent)?;
             let (mut node, is_new) = self
                 .namespace
@@ -368,13 +367,7 @@ impl AsyncFilesystem for Dispatcher {
 
     async fn unlink(&self, context: &RequestContext, parent: INodeNo, name: &OsStr) -> Result<()> {
         let child = self.namespace.locate_child(parent, name)?;
-        let (key, tagged_file) =
-            (child.key.clone(), self.namespace.hold_tagged_file(&child).await?);
-        self.namespace.remove_path(context.uid(), child, ExpectedEntry::AnyFile).await?;
-        if let Some(file) = tagged_file {
-            self.namespace.removed_files.insert_file(context.pid(), key, file);
-        }
-        Ok(())
+        self.namespace.remove_path(context.uid(), child, ExpectedEntry::AnyFile).await
     }
 
     async fn rmdir(&self, context: &RequestContext, parent: INodeNo, name: &OsStr) -> Result<()> {

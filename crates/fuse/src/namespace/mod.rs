@@ -9,7 +9,6 @@ pub(crate) mod inode_lookups;
 pub(crate) mod listings;
 pub(crate) mod lookup_retries;
 pub(crate) mod open_permissions;
-pub(crate) mod recreated_files;
 pub(crate) mod statistics;
 pub(crate) mod tagged_entries;
 
@@ -27,7 +26,6 @@ use crate::locks::Locks;
 use crate::namespace::directory_lookups::DirectoryLookups;
 use crate::namespace::listings::Listing;
 use crate::namespace::lookup_retries::RetriedPaths;
-use crate::namespace::recreated_files::RemovedFiles;
 
 pub(crate) struct Namespace {
     client: Client,
@@ -36,7 +34,6 @@ pub(crate) struct Namespace {
     locks: Arc<Locks>,
     pub(crate) listings: HandleTable<Mutex<Listing>>,
     pub(crate) directory_lookups: DirectoryLookups,
-    pub(crate) removed_files: RemovedFiles,
     retried_paths: RetriedPaths,
     space_cache: tokio::sync::Mutex<Option<(Instant, SpaceStatus)>>,
 }
@@ -55,7 +52,6 @@ impl Namespace {
             files,
             locks,
             directory_lookups: DirectoryLookups::default(),
-            removed_files: RemovedFiles::default(),
             retried_paths: RetriedPaths::default(),
             space_cache: tokio::sync::Mutex::default(),
         }

@@ -32,6 +32,11 @@ impl CommitStep {
         if let StepAction::Finish(new) = &self.action { Some(new.fence_count) } else { None }
     }
 
+    /// Returns the least size that the file has after the step, if that creates the version.
+    pub(crate) fn find_end(&self) -> Option<u64> {
+        if let StepAction::Finish(new) = &self.action { Some(new.end) } else { None }
+    }
+
     /// Returns the step that makes `error` the result of `commit`.
     pub(crate) fn from_failure(Commit { header, file, .. }: Commit, error: Error) -> Self {
         Self { header, file, action: StepAction::Fail(error) }

@@ -87,7 +87,7 @@ impl<'a> FileVisit<'a> {
         self.item_count += blocks.len();
         for &(index, block) in blocks.iter().filter(|(_, block)| !block.is_usage_outdated()) {
             // A deleted file accepts no image, but a directory tag may keep it for long.
-            let is_final = self.file.is_deleted
+            let is_final = self.file.is_removed()
                 || self.plan_rewrites((index, block), last_write_ms, shared, &mut rewrites);
             if is_final && block.is_sealable() {
                 sealed_blocks |= 1 << locate_block(index).1;

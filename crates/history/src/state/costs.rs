@@ -52,6 +52,9 @@ impl Command {
             }
             Self::AdvanceCopies { file } | Self::CloneFile { source: file, .. } => Some(*file),
             Self::DeleteFiles { files } => Some(*files.start()),
+            Self::TrashFile(request) => Some(request.file.id),
+            Self::CreateChargedFile(request) => request.clone_source.map(|(source, _)| source.id),
+            Self::UpdateAccounts(request) => request.assignments.first().map(|&(file, _)| file),
             _ => None,
         }
     }
@@ -69,8 +72,13 @@ fn is_cheap_change(change: &Change) -> bool {
 
 impl LogState {
     pub fn estimate_command_units(&self, command: &Command) -> usize {
-        if let Command::DeleteFiles { files } = command {
-            return self.iter_deletion_units(files.clone()).map(|(_, unit_count)| unit_count).sum();
+        let deleted_files = match command {
+            Command::DeleteFiles { files } => Some(files.clone()),
+            Command::TrashFile(request) => Some(request.file.id..=request.file.id),
+            _ => None,
+        };
+        if let Some(files) = deleted_files {
+            return self.iter_deletion_units(files).map(|(_, unit_count)| unit_count).sum();
         }
         let Some((id, ref file)) =
             command.find_costly_file().and_then(|id| Some((id, self.files.get(&id)?)))
@@ -109,7 +117,9 @@ impl LogState {
                 Command::BoundedChange { change, .. } => {
                     options.maintenance_budget + 2 * estimate_selection(&change.selector)
                 }
-                Command::CloneFile { .. } => options.maintenance_budget,
+                Command::CloneFile { .. } | Command::CreateChargedFile(_) => {
+                    options.maintenance_budget
+                }
                 _ => options.max_command_units,
             }
     }

@@ -27,6 +27,9 @@ impl LogState {
         digest.add_record("group", counters);
         let revisions = context.revisions;
         digest.add_record("revisions", (revisions.tag_revision, revisions.rename_revision));
+        for (id, account) in &context.accounts.by_directory {
+            digest.add_record("account", (id, account.used_bytes, account.allowance_bytes));
+        }
         let (files, leases, packs) =
             (self.files.clone(), context.leases.clone(), context.packs.clone());
         let (delegations, tree_holds) = (self.delegations.clone(), self.tree_holds.clone());
@@ -45,6 +48,9 @@ fn add_file(digest: &mut SetDigest, id: FileId, file: &File) {
     let status = file.get_status();
     let versions = (status.oldest_contiguous_version, status.version);
     digest.add_record("file", (id, file.is_deleted, versions, status.fence_count));
+    if file.trash_revision > 0 {
+        digest.add_record("trash", (id, file.is_trashed, file.trash_revision));
+    }
     let infos = &file.versions.infos;
     for (index, info) in infos.get_indexes().zip(infos.iter_from(0)) {
         digest.add_record("version", (id, index, info.size, info.committed_unix_ms));
@@ -93,6 +99,7 @@ fn add_result(digest: &mut SetDigest, request: SequenceKey, result: &StoredResul
         StoredResult::Succeeded(output) => match *output {
             Output::Done => digest.add_record("done", request),
             Output::Pending => digest.add_record("pending", request),
+            Output::Exists(exists) => digest.add_record("exists", (request, exists)),
             Output::Lease(lease) => digest.add_record("opened", (request, lease)),
             Output::Tagged(version) => digest.add_record("tagged", (request, version)),
             Output::Pinned(pinned) => digest.add_record("pinned", (request, pinned.version)),

@@ -51,7 +51,7 @@ pub struct ImageInputs {
 impl LogState {
     /// Iterates from `start` over the blocks of its file that may need its kind of image.
     pub fn iter_image_inputs(&self, start: ImageKey) -> impl Iterator<Item = ImageInputs> {
-        let file = self.files.unpacked.get(&start.file).filter(|file| !file.is_deleted);
+        let file = self.files.unpacked.get(&start.file).filter(|file| !file.is_removed());
         file.into_iter().flat_map(move |file| {
             let find_successor = |&key: &ImageKey| {
                 find_key_from(file, ImageKey { block_index: key.block_index + 1, ..key })

@@ -108,7 +108,7 @@ impl LogState {
         let newest = VersionSelector::Number(Version(end.0.saturating_sub(1)));
         let file = self.get_readable_file(request.file.id, &newest)?;
         let versions = (file.versions.iter_retained(end))
-            .filter(|&(version, _)| !file.is_deleted || file.is_pinned(version));
+            .filter(|&(version, _)| !file.is_removed() || file.is_pinned(version));
         let summaries = versions.take(max_count).map(|(version, info)| VersionSummary {
             version,
             kind: info.kind,

@@ -17,6 +17,7 @@ use serde::{Deserialize, Serialize};
 use triomphe::Arc;
 
 use super::{BusyFiles, LogState, Timer};
+use crate::accounts::Accounts;
 use crate::block::{Block, Extent, StridedWrite, WritesByHold};
 use crate::context::{Clock, Totals};
 use crate::deaths::DeathQueue;
@@ -87,6 +88,8 @@ struct Header {
     tombstones: Arc<RangeInclusiveSet<u64>>,
     #[serde(default)]
     ended_trees: Arc<RangeInclusiveSet<u64>>,
+    #[serde(default)]
+    accounts: Accounts,
     has_maintenance_backlog: bool,
     busy_files: BusyFiles,
 }
@@ -103,6 +106,7 @@ impl LogState {
             base_death_cursor: context.deaths.base_cursor,
             tombstones: self.tombstones.clone(),
             ended_trees: self.tree_holds.ended_trees.clone(),
+            accounts: context.accounts.clone(),
             has_maintenance_backlog: self.has_maintenance_backlog,
             busy_files: self.busy_files.clone(),
         };
@@ -152,6 +156,7 @@ impl LogState {
             Item::Header(header) => {
                 (context.clock, context.totals) = (header.clock, header.totals);
                 context.revisions = header.revisions;
+                context.accounts = header.accounts;
                 context.leases.last_id = header.last_lease;
                 context.deaths.base_cursor = header.base_death_cursor;
                 self.tombstones = header.tombstones;

@@ -156,5 +156,9 @@ fn measure_file(
     }
     held_versions.sort_by_key(|held| Reverse(held.held_bytes));
     held_versions.truncate(MAX_REPORTED_COUNT);
+    if file.is_trashed {
+        usage = SpaceUsage { trash_bytes: usage.count_bytes(), ..SpaceUsage::default() };
+        held_versions.clear();
+    }
     FileSpace { file: id, is_deleted: file.is_deleted, usage, held_versions }
 }

@@ -100,7 +100,7 @@ impl LogState {
     ) -> Vec<FileStatistics> {
         let start = start_after.map_or(Bound::Unbounded, Bound::Excluded);
         let files = self.files.unpacked.range((start, Bound::Unbounded));
-        let files = files.filter(|(_, file)| !file.is_deleted).take(max_count);
+        let files = files.filter(|(_, file)| !file.is_removed()).take(max_count);
         files.map(|(&id, file)| self.describe_file(id, file)).collect()
     }
 

@@ -117,8 +117,13 @@ fn space_report_attributes_bytes_to_history_tags_and_pins() {
     harness.expire_history();
     harness.write_range(0, 50);
     let report = harness.state.prepare_space_report()();
-    let expected =
-        SpaceUsage { visible_bytes: 50, history_bytes: 40, tagged_bytes: 10, pinned_bytes: 20 };
+    let expected = SpaceUsage {
+        visible_bytes: 50,
+        history_bytes: 40,
+        tagged_bytes: 10,
+        pinned_bytes: 20,
+        trash_bytes: 0,
+    };
     assert_eq!((report.total, report.files[0].usage), (expected, expected));
     let [pinned, tagged] = &report.files[0].held_versions[..] else { panic!("{report:?}") };
     assert_eq!(pinned.pins, [(harness.lease, "test".to_owned())]);

@@ -68,6 +68,7 @@ fn the_attributes_of_one_inode_are_limited_together() {
     });
     assert_eq!(results, [Ok(()), Ok(()), Err(ErrorKind::NoSpace)]);
     fixture.apply_change(build_remove("/grid")).unwrap();
+    fixture.finish_deletion(file, false);
     assert_eq!(fixture.namespace.tree.get_details(file.id.into()), Default::default());
 }
 

@@ -25,10 +25,16 @@ fn generate_path(rng: &mut SmallRng) -> Location {
     Location::parse(&format!("{parent}/{name}")).unwrap_or_else(|_| parse_path(parent))
 }
 
-fn generate_change(rng: &mut SmallRng) -> NamespaceChange {
+fn generate_change(rng: &mut SmallRng, namespace: &Namespace) -> NamespaceChange {
     let (location, target) = (generate_path(rng), generate_path(rng));
     let version = Version(generate_number(rng));
-    match rng.random_range(0..16) {
+    let removed_file = namespace.trash.files.keys().copied().choose(rng);
+    match rng.random_range(0..19) {
+        16 if removed_file.is_some() => NamespaceChange::RemoveTree { location },
+        17..19 => NamespaceChange::RestoreFile {
+            file: removed_file.unwrap_or_else(|| generate_file(rng)),
+            target,
+        },
         0..3 => NamespaceChange::CreateFile { location, exist_ok: rng.random() },
         3 => NamespaceChange::CreateDirectory { location, exist_ok: rng.random() },
         4..6 => NamespaceChange::Rename { source: location, target, replace: true },
@@ -65,6 +71,19 @@ fn finish_intent(fixture: &mut Fixture, rng: &mut SmallRng) -> Option<FileKey> {
             fixture.apply_command(NamespaceCommand::FinishDeletion { file });
             return Some(file);
         }
+        Intent::Trash(_) => {
+            fixture.finish_deletion(file, rng.random());
+            return Some(file).filter(|file| !fixture.namespace.trash.files.contains_key(file));
+        }
+        Intent::Restore(Restoration { revision, .. }) => {
+            let result = Ok(());
+            fixture.apply_command(NamespaceCommand::FinishRestoration {
+                file,
+                revision,
+                result,
+                unix_ms: u64::MAX,
+            });
+        }
         Intent::CloseTags { tag_revision } => {
             fixture.finish_closing(file, tag_revision, rng.random());
         }
@@ -84,7 +103,7 @@ fn extreme_changes_leave_each_history_with_one_path_or_deleted() {
         fixture.feature_level = 2 + seed as u32 % 3;
         let mut files = Vec::new();
         for revision in 0..400 {
-            let mut request = fixture.create_request(generate_change(rng));
+            let mut request = fixture.create_request(generate_change(rng, &fixture.namespace));
             if rng.random_ratio(1, 10) {
                 request.request_id = generate_number(rng).into();
                 request.known_result_count = generate_number(rng);
@@ -100,6 +119,16 @@ fn extreme_changes_leave_each_history_with_one_path_or_deleted() {
             if rng.random_ratio(1, 3) {
                 files.extend(finish_intent(&mut fixture, rng));
             }
+            if let Some(&request_id) = fixture.namespace.tree_removals.keys().choose(rng) {
+                let recorded_revisions = fixture.record_renames();
+                fixture.apply_command(NamespaceCommand::ContinueTreeRemoval {
+                    request_id,
+                    unix_ms: 1,
+                    recorded_revisions,
+                });
+            }
+            fixture
+                .apply_command(NamespaceCommand::ExpireTrash { elapsed: Duration::from_mins(10) });
         }
         fixture.apply_command(NamespaceCommand::ExpireHolder { holder: u64::MAX });
         while !fixture.namespace.intents.is_empty() {
@@ -112,6 +141,7 @@ fn extreme_changes_leave_each_history_with_one_path_or_deleted() {
                 .filter(|inode| tree.find_path(inode.id).is_some())
                 .filter_map(|inode| inode.get_file()),
         );
+        files.extend(fixture.namespace.trash.files.keys());
         assert_eq!(
             model::copy_through_snapshot(&fixture.namespace),
             fixture.namespace,

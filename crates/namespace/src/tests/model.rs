@@ -203,23 +203,18 @@ pub(super) fn copy_through_snapshot(namespace: &Namespace) -> Namespace {
     restored
 }
 
-/// Finishes the closing of each replaced file, and adds those that become backups to `model`.
-fn decide_replaced_files(
-    fixture: &mut Fixture,
-    model: &mut Model,
-    old: &Model,
-    rng: &mut SmallRng,
-) {
-    for file in Vec::from_iter(fixture.namespace.replaced_files.undecided.keys().copied()) {
-        let is_closed = rng.random();
-        fixture.finish_closing(file, 0, is_closed);
-        let backup_path = fixture.namespace.tree.find_path(file.id.into());
-        assert_eq!(backup_path.is_none(), is_closed);
-        if let Some(backup_path) = backup_path {
-            let (path, &inode) =
-                old.0.iter().find(|(_, inode)| inode.id == Some(file.id.into())).unwrap();
-            assert!(backup_path.as_str().starts_with(&format!("{path}.~")));
-            model.create_inode(backup_path.as_str(), inode).unwrap();
+/// Deletes each removed file that is not held, or restores it from the trash, also in `model`.
+fn decide_removed_files(fixture: &mut Fixture, model: &mut Model, old: &Model, rng: &mut SmallRng) {
+    for file in fixture.list_deletions() {
+        let old_entry = old.0.iter().find(|(_, inode)| inode.id == Some(file.id.into()));
+        let kept_entry = old_entry.filter(|_| rng.random_ratio(1, 4));
+        fixture.finish_deletion(file, kept_entry.is_some());
+        if let Some((_, &inode)) = kept_entry {
+            let path = format!("/{}-restored", fixture.last_request_id);
+            fixture
+                .apply_change(NamespaceChange::RestoreFile { file, target: parse_path(&path) })
+                .unwrap();
+            model.create_inode(&path, inode).unwrap();
         }
     }
 }
@@ -243,7 +238,7 @@ fn the_tree_and_its_feed_agree_with_a_map_of_paths() {
                 result.is_ok() || fixture.namespace.tree == old_tree,
                 "seed {seed}: {change:?}"
             );
-            decide_replaced_files(&mut fixture, &mut model, &old_model, rng);
+            decide_removed_files(&mut fixture, &mut model, &old_model, rng);
             let tree = &fixture.namespace.tree;
             model.check_tree(tree, &mut used_ids);
 

@@ -3,6 +3,11 @@ use piecelog_proto::limits::MAX_PATH_BYTES;
 use super::*;
 
 impl Fixture {
+    /// Returns a fixture at the last feature level that has backups.
+    fn new_with_backups() -> Self {
+        Self { feature_level: 3, ..Self::new() }
+    }
+
     /// Renames a new file over the file at `path`, and returns the replaced file.
     fn replace_file(&mut self, path: &str) -> FileKey {
         let Ok(EntryKind::File(file)) = self.apply_change(build_create(path, true)) else {
@@ -26,7 +31,7 @@ fn build_long_path(length: usize) -> String {
 
 #[test]
 fn a_backup_name_is_unused_and_within_the_limits() {
-    let mut fixture = Fixture::new();
+    let mut fixture = Fixture::new_with_backups();
     for path in ["/t.~9~", "/t.~10~/file", "/t.~x~", "/t.~4294967296~"] {
         fixture.create_file(path);
     }
@@ -48,7 +53,7 @@ fn a_backup_name_is_unused_and_within_the_limits() {
 
 #[test]
 fn a_directory_with_an_undecided_file_is_not_empty_yet() {
-    let mut fixture = Fixture::new();
+    let mut fixture = Fixture::new_with_backups();
     let file = fixture.replace_file("/a/t");
     fixture.apply_change(build_rename("/a/t", "/other/t", false)).unwrap();
     fixture.apply_change(build_rename("/a", "/b", false)).unwrap();
@@ -67,7 +72,7 @@ fn a_directory_with_an_undecided_file_is_not_empty_yet() {
 #[test]
 fn the_rename_of_a_backup_waits_for_its_latest_closing_attempt() {
     for is_closed in [false, true] {
-        let mut fixture = Fixture::new();
+        let mut fixture = Fixture::new_with_backups();
         let file = fixture.replace_file("/t");
         fixture.finish_closing(file, 0, false);
         for tag_revision in [3, 2] {
@@ -127,10 +132,12 @@ fn deleted_files_exclude_every_file_that_can_still_be_used() {
     fixture.apply_command(NamespaceCommand::HoldFiles(hold));
     for (path, file) in [("/0", first), ("/1", held), ("/2", second), ("/3", third)] {
         fixture.apply_change(build_remove(path)).unwrap();
-        fixture.apply_command(NamespaceCommand::FinishDeletion { file });
+        if file != held {
+            fixture.finish_deletion(file, false);
+        }
     }
-    let backup = fixture.replace_file("/tagged");
-    fixture.finish_closing(backup, 0, false);
+    let tagged = fixture.replace_file("/tagged");
+    fixture.finish_deletion(tagged, true);
     fixture.replace_file("/undecided");
     let request = fixture.create_request(build_create("/pending", false));
     fixture.begin_creation(&request);
@@ -138,4 +145,14 @@ fn deleted_files_exclude_every_file_that_can_still_be_used() {
     assert_eq!(list_files(FileId(0)), [first.id..=first.id, second.id..=third.id]);
     assert_eq!(list_files(third.id), [third.id..=third.id]);
     assert_eq!(list_files(FileId(u64::MAX)), []);
+}
+
+#[test]
+fn a_replacement_that_format_3_left_undecided_ends_in_the_trash() {
+    let mut fixture = Fixture::new_with_backups();
+    let file = fixture.replace_file("/t");
+    fixture.feature_level = 4;
+    fixture.finish_closing(file, 0, true);
+    fixture.finish_deletion(file, true);
+    assert_eq!(Vec::from_iter(fixture.namespace.trash.files.keys()), [&file]);
 }

@@ -111,9 +111,19 @@ impl DirectoryTree {
             "{source} has the limit of {MAX_LINK_COUNT} links"
         );
         self.require_absence(target)?;
-        let entry = self.create_parents(target, context);
-        self.record_rename(inode.id, context);
-        Ok(self.link_inode(inode.id, entry, context))
+        Ok(self.link_at_location(inode.id, target, context).0)
+    }
+
+    /// Gives the inode `id` the entry `location`, which must pass [`Self::require_absence`].
+    pub(crate) fn link_at_location(
+        &mut self,
+        id: InodeId,
+        location: &Location,
+        context: ChangeContext,
+    ) -> (Inode, EntryKey) {
+        let entry = self.create_parents(location, context);
+        self.record_rename(id, context);
+        (self.link_inode(id, entry.clone(), context), entry)
     }
 
     /// Returns the inode that a rename moves, and that at its target. If they are the same, the rename
@@ -197,9 +207,13 @@ impl DirectoryTree {
     }
 
     /// Applies a removal that has passed [`Self::check_removal`].
-    pub(crate) fn remove_entry(&mut self, location: &Location, context: ChangeContext) -> Inode {
+    pub(crate) fn remove_entry(
+        &mut self,
+        location: &Location,
+        context: ChangeContext,
+    ) -> (Inode, EntryKey) {
         let entry = self.create_parents(location, context);
-        self.unlink_entry(entry, context)
+        (self.unlink_entry(entry.clone(), context), entry)
     }
 
     pub(crate) fn require_absence(&self, location: &Location) -> Result<()> {
@@ -244,6 +258,7 @@ impl DirectoryTree {
     /// Removes an inode that has no entry, if it exists.
     pub(crate) fn discard_inode(&mut self, id: InodeId) {
         self.details.remove(&id);
+        self.discard_quota(id);
         self.former_entries.remove(&id);
         let entry = self.inodes.remove(&id).and_then(|stored| stored.entry.clone());
         assert!(entry.is_none(), "inode {id} is discarded while it has the entry {entry:?}");
@@ -339,6 +354,7 @@ impl DirectoryTree {
         let inode = self.update_inode(id, |inode| inode.link_count += 1);
         self.former_entries.remove(&id);
         self.record_modification(entry.directory, inode.is_directory().into(), context);
+        self.count_quota_entry(entry.directory, 1);
         match &mut self.get_stored_inode_mut(id).entry {
             Some(_) => self.store_further_entry(id, entry),
             first_entry => {
@@ -361,6 +377,7 @@ impl DirectoryTree {
         }
         let inode = self.update_inode(id, |inode| inode.link_count -= 1);
         self.record_modification(entry.directory, -i32::from(inode.is_directory()), context);
+        self.record_quota_detachment(id, entry, context);
         id
     }
 

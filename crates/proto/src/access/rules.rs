@@ -27,7 +27,9 @@ use crate::publication::{
     AddTag, ChangeAtPath, DiffVersions, GetRetention, JoinCollectiveTag, ListTags, ListVersions,
     RemoveTag, SetRetention, WaitForVersion,
 };
+use crate::quota::ListQuotas;
 use crate::storage::{FetchParts, GetStorageStatus, UploadPart};
+use crate::trash::{GetTrashPolicy, ListTrash};
 use crate::{FileKey, Request, Version};
 
 #[derive(Clone, Copy, Debug)]
@@ -77,8 +79,8 @@ define_access_rules! {
     GetRenameRevision => |_| Permitted;
 
     Lookup, ListDirectory, GetInodeDetails, FillCache, WatchNamespace => |_| Namespace;
-    ChangeNamespace, HoldFiles => |_| Namespace;
     ChangeDirectoryTag, ListDirectoryTags, LookupTagged, ListTaggedEntries => |_| Namespace;
+    ChangeNamespace, HoldFiles, ListTrash, GetTrashPolicy, ListQuotas => |_| Namespace;
 
     GetFileStatus, GetRetention, RecallDelegation => |request| File(request.file, Stat);
     FindLockConflict, ProbeSharedFlock, ReclaimLocks => |request| File(request.file, Lock);

@@ -50,11 +50,18 @@ pub struct SpaceUsage {
     pub tagged_bytes: u64,
     /// Kept only for pinned versions.
     pub pinned_bytes: u64,
+    /// All data of the files in the trash.
+    #[serde(default)]
+    pub trash_bytes: u64,
 }
 
 impl SpaceUsage {
     pub fn count_bytes(&self) -> u64 {
-        self.visible_bytes + self.history_bytes + self.tagged_bytes + self.pinned_bytes
+        self.visible_bytes
+            + self.history_bytes
+            + self.tagged_bytes
+            + self.pinned_bytes
+            + self.trash_bytes
     }
 }
 
@@ -64,6 +71,7 @@ impl std::ops::AddAssign for SpaceUsage {
         self.history_bytes += other.history_bytes;
         self.tagged_bytes += other.tagged_bytes;
         self.pinned_bytes += other.pinned_bytes;
+        self.trash_bytes += other.trash_bytes;
     }
 }
 

@@ -9,7 +9,10 @@ use super::{
 };
 use crate::access::Caller;
 use crate::log::LeaseHandle;
-use crate::{FileKey, GroupId, InodeId, Version};
+use crate::path::StorePath;
+use crate::quota::QuotaLimits;
+use crate::trash::{Removal, TrashPolicy};
+use crate::{FileKey, GroupId, InodeId, Request, Role, Version};
 
 /// The most preconditions in one [`ChangeOptions`].
 pub const MAX_PRECONDITIONS: usize = 4;
@@ -32,6 +35,22 @@ pub struct ChangeNamespace {
     pub options: ChangeOptions,
     /// The request fails with `Fenced` if one of these leases has ended before it arrives.
     pub leases: Vec<(GroupId, LeaseHandle)>,
+}
+
+impl Request for ChangeNamespace {
+    const METHOD: u16 = 203;
+    const NAME: &'static str = "ChangeNamespace";
+    const ROLE: Role = Role::Writer;
+    type Response = Inode;
+
+    fn get_required_role(&self) -> Role {
+        match self.change {
+            NamespaceChange::EmptyTrash { .. }
+            | NamespaceChange::SetTrashPolicy { .. }
+            | NamespaceChange::SetQuota { .. } => Role::Admin,
+            _ => Self::ROLE,
+        }
+    }
 }
 
 /// Missing parent directories of a new entry are created.
@@ -87,9 +106,32 @@ pub enum NamespaceChange {
         location: Location,
         change: ExtendedAttributeChange,
     },
-    /// Treats the file of `inode` as replaced at `location`, which need not exist, so that it becomes
-    /// a backup if it has tags. Fails with `NotFound` unless only a hold keeps that file. The other
-    /// attributes of `inode` apply only below feature level 4, where a removed file has no inode.
+    /// Like `Remove`, after removing every entry below `location`, one at a time. It ends with the
+    /// first error, or with `Conflict` if the directory is renamed.
+    RemoveTree {
+        location: Location,
+    },
+    /// Gives a file in the trash the entry `target`.
+    RestoreFile {
+        file: FileKey,
+        target: Location,
+    },
+    /// Deletes the files of `removals`, which were listed for `path`, and returns the root directory.
+    EmptyTrash {
+        path: StorePath,
+        removals: Vec<Removal>,
+    },
+    /// With `None`, the directory has the policy of its parent.
+    SetTrashPolicy {
+        location: Location,
+        policy: Option<TrashPolicy>,
+    },
+    /// With `None`, it removes the quota of the directory.
+    SetQuota {
+        location: Location,
+        limits: Option<QuotaLimits>,
+    },
+    /// Treats the held file of `inode` as replaced at `location`. Only logs of format 3 have it.
     LinkBackup {
         location: Location,
         inode: Inode,
@@ -111,7 +153,12 @@ impl NamespaceChange {
             | Self::CloneFile { target: location, .. }
             | Self::SetAttributes { location, .. }
             | Self::SetExtendedAttribute { location, .. }
+            | Self::RemoveTree { location }
+            | Self::RestoreFile { target: location, .. }
+            | Self::SetTrashPolicy { location, .. }
+            | Self::SetQuota { location, .. }
             | Self::LinkBackup { location, .. } => vec![location],
+            Self::EmptyTrash { .. } => Vec::new(),
         }
     }
 }

@@ -98,3 +98,31 @@ fn a_denied_removal_is_recorded_and_only_an_admin_reads_records() {
         collect_audit_records(&client, None, 0).await.unwrap_err();
     });
 }
+
+#[test]
+fn the_trash_quotas_and_the_removal_of_a_tree_leave_one_record_each() {
+    run_cluster(3, async |_, admin| {
+        for path in ["/run/a", "/run/b"] {
+            admin.create(path, false).await.unwrap();
+        }
+        let policy = piecelog_client::TrashPolicy { all_files: true, ..Default::default() };
+        admin.set_trash_policy("/run", Some(policy)).await.unwrap();
+        admin.set_quota("/run", Default::default()).await.unwrap();
+        admin.remove_tree("/run").await.unwrap();
+        admin.restore_from_trash("/run/a", None, None).await.unwrap();
+        admin.empty_trash("/run").await.unwrap();
+        let records = list_records(admin, Some("/run"), 0).await;
+        let expected = [
+            "trash policy /run",
+            "quota set /run",
+            "rm -r /run",
+            "trash restore /run/a",
+            "trash empty /run",
+        ];
+        assert_eq!(records.len(), expected.len(), "{records:?}");
+        assert!(
+            records.iter().zip(expected).all(|(record, text)| record.contains(text)),
+            "{records:?}"
+        );
+    });
+}

@@ -55,6 +55,7 @@ fn path_selects_no_version_that_its_file_got_after_a_replacement() {
         let replace_file = async {
             sleep(Duration::from_millis(1500)).await;
             client.rename("/new", "/file", true).await.unwrap();
+            client.restore_from_trash("/file", Some("/old"), None).await.unwrap();
             old_file.truncate(7).await.unwrap();
         };
         let path_status = piecelog_admin::get_path_status(&reader, "/file");

@@ -6,7 +6,7 @@ use futures::future::join_all;
 use piecelog_admin::{list_directory, list_pins, release_pins};
 use piecelog_client::Client;
 use piecelog_proto::log::VersionSelector;
-use piecelog_proto::namespace::{HoldFiles, Location, NamespaceChange};
+use piecelog_proto::namespace::HoldFiles;
 use piecelog_proto::publication::NewTag;
 use piecelog_proto::{Error, ErrorKind, Version};
 use piecelog_sim_platform::Machine;
@@ -210,6 +210,7 @@ fn run_during_replacement<T>(delay_ms: u64, operation: impl AsyncFnOnce(&Client)
         let replace_file = async {
             sleep(Duration::from_millis(delay_ms)).await;
             client.rename("/new", "/file", true).await.unwrap();
+            client.restore_from_trash("/file", Some("/old"), None).await.unwrap();
             old_file.truncate(7).await.unwrap();
         };
         output = Some(futures::join!(operation(&slow_client), replace_file).0);
@@ -244,23 +245,6 @@ fn a_repeated_release_request_keeps_later_pins() {
         file.pin_for(VersionSelector::Latest, Duration::from_secs(900)).await.unwrap();
         assert_eq!(release_pins(client, None, key.id, None).await, Ok(3));
         assert_eq!(count_pins().await, 0);
-    });
-}
-
-#[test]
-fn a_removed_file_becomes_a_backup_before_its_successor_exists() {
-    run_cluster(3, async |_, client| {
-        let file = client.create("/run/file", false).await.unwrap();
-        file.add_tag(create_tag("step"), VersionSelector::Latest).await.unwrap();
-        let inode = client.lookup_entry("/run/file", false).await.unwrap();
-        let hold =
-            HoldFiles { holder: 1, revision: 1, files: vec![file.key()], ..Default::default() };
-        call_root(client, hold).await.unwrap();
-        client.remove("/run/file").await.unwrap();
-        let location = Location::parse("/run/file").unwrap();
-        let change = NamespaceChange::LinkBackup { location, inode };
-        client.change_namespace(change).await.unwrap();
-        assert_eq!(client.pin("/run/file.~1~@step").await.unwrap().file().key(), file.key());
     });
 }
 
@@ -310,10 +294,11 @@ fn a_path_is_not_absent_while_a_replacement_is_undone() {
         let (reader, _machine) = connect_slow_client(cluster, "/file").await;
         // The reader's lookups arrive after 1 s and 5 s.
         let swap_files = async {
-            for (source, delay_ms) in [("/new", 4000), ("/file.~1~", 2000)] {
-                sleep(Duration::from_millis(delay_ms)).await;
-                client.rename(source, "/file", true).await.unwrap();
-            }
+            sleep(Duration::from_secs(4)).await;
+            client.rename("/new", "/file", true).await.unwrap();
+            sleep(Duration::from_secs(2)).await;
+            client.restore_from_trash("/file", Some("/old"), None).await.unwrap();
+            client.rename("/old", "/file", true).await.unwrap();
         };
         let (status, ()) = futures::join!(reader.stat("/file"), swap_files);
         assert_eq!(status.unwrap().size, 7);

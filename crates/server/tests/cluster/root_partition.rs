@@ -75,7 +75,8 @@ fn files_are_replaced_and_deleted_without_a_link_to_the_root_leader() {
         file.add_tag(create_tag("step"), VersionSelector::Latest).await.unwrap();
         let new_file = client.create("/run/new", false).await.unwrap();
         client.rename("/run/new", "/run/file", true).await.unwrap();
-        assert_eq!(client.open("/run/file.~1~").await.unwrap().key(), file.key());
+        client.restore_from_trash("/run/file", Some("/run/old"), None).await.unwrap();
+        assert_eq!(client.open("/run/old").await.unwrap().key(), file.key());
         client.remove("/run/file").await.unwrap();
         wait_until_resolved(async || {
             let result = new_file.stat().await.map_err(|error| error.kind);

@@ -6,7 +6,7 @@ use piecelog_client::{Client, File};
 use piecelog_proto::cluster::NodeRoles;
 use piecelog_proto::membership::{NodeChange, RecoverGroups};
 use piecelog_proto::namespace::{HoldFiles, Location, NamespaceChange};
-use piecelog_proto::{ErrorKind, GroupId, InodeId, NodeId};
+use piecelog_proto::{ErrorKind, GroupId, NodeId};
 use tokio::time::{Instant, sleep};
 
 use crate::fixture::{TestCluster, call_root, change_node, create_spec, run_unstarted};
@@ -64,13 +64,11 @@ fn a_new_hold_does_not_wait_for_the_replacement_of_an_earlier_one() {
         let new_file = client.create("/new", false).await.unwrap();
         call_root(&client, build_hold(1, &[&old_file])).await.unwrap();
         log_indexes[1..].iter().for_each(|&index| cluster.cut_power(index));
-        // A rename would not take effect without the log group, but a removal and its backup do.
+        // A rename would not take effect without the log group, but a removal and a restoration begin.
         let replace_file = async {
             sleep(Duration::from_millis(500)).await;
-            let location = InodeId::from(old_file.key().id).into();
-            let inode = client.resolve_location(&location, false).await.unwrap().inode;
-            let location = Location::parse("/file").unwrap();
-            client.change_namespace(NamespaceChange::LinkBackup { location, inode }).await
+            let (file, target) = (old_file.key(), Location::parse("/restored").unwrap());
+            client.change_namespace(NamespaceChange::RestoreFile { file, target }).await
         };
         let add_hold = async {
             sleep(Duration::from_secs(1)).await;

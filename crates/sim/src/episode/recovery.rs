@@ -255,6 +255,7 @@ impl Operator<'_> {
         for path in PATHS {
             client.remove(path).await?;
         }
+        client.empty_trash("/").await?;
         wait_until("all pieces are reclaimed", async || {
             for usage in self.cluster.list_nodes().iter().filter_map(|node| node.measure_usage()) {
                 ensure!(usage.group_bytes.values().all(|&bytes| bytes == 0), "{usage:?}");

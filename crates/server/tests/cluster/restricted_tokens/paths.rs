@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use piecelog_admin::create_restricted_token;
-use piecelog_client::Client;
+use piecelog_client::{Client, TrashPolicy};
 use piecelog_proto::access::TokenScope;
 use piecelog_proto::namespace::{
     ChangeOptions, EntrySelection, ExpectedEntry, FillCache, HoldFiles, InodeChange, Location,
@@ -12,7 +12,7 @@ use piecelog_proto::namespace::{
 use piecelog_proto::path::StorePath;
 use piecelog_proto::{ErrorKind, InodeId, Role, Version};
 
-use super::{assert_denied, connect_restricted, create_file};
+use super::{assert_denied, connect_restricted, create_file, set_attributes};
 use crate::fixture::{call_root, read_text, run_cluster};
 
 async fn list_names(client: &Client, path: &str) -> Vec<String> {
@@ -100,7 +100,6 @@ fn neither_links_nor_inode_ids_lead_out_of_the_paths() {
         let clone =
             NamespaceChange::CloneFile { source, version: Version(1), target: target.clone() };
         assert_denied(client.change_namespace(clone).await);
-        let inode = admin.lookup_entry("/secret/file", false).await.unwrap();
         call_root(
             admin,
             HoldFiles { holder: 1, revision: 1, files: vec![source], ..Default::default() },
@@ -108,8 +107,8 @@ fn neither_links_nor_inode_ids_lead_out_of_the_paths() {
         .await
         .unwrap();
         admin.remove("/secret/file").await.unwrap();
-        let backup = NamespaceChange::LinkBackup { location: target, inode };
-        assert_denied(client.change_namespace(backup).await);
+        let restoration = NamespaceChange::RestoreFile { file: source, target };
+        assert_denied(client.change_namespace(restoration).await);
         assert_denied(client.attach_file(source, 0).read(0, 6).await);
     });
 }
@@ -152,5 +151,26 @@ fn caches_and_watches_show_only_visible_entries() {
             change => format!("{change:?}"),
         }));
         assert_eq!(changes, ["+published", "-file"]);
+    });
+}
+
+#[test]
+fn the_trash_and_the_removal_of_a_tree_respect_the_token() {
+    run_cluster(3, async |cluster, admin| {
+        let policy = TrashPolicy { all_files: true, ..TrashPolicy::default() };
+        admin.set_trash_policy("/", Some(policy)).await.unwrap();
+        for path in ["/secret/file", "/work/run/a", "/work/run/protected/file"] {
+            create_file(admin, path, "data").await;
+        }
+        for path in ["/work", "/work/run", "/work/run/a"] {
+            set_attributes(admin, path, None, Some((7, 7))).await.unwrap();
+        }
+        let client = connect_restricted(cluster, admin, &["/work"], Some(&[7, 7])).await;
+        assert_denied(client.remove_tree("/secret").await);
+        admin.remove_tree("/secret").await.unwrap();
+        assert_denied(client.remove_tree("/work/run").await);
+        assert_eq!(list_names(&client, "/work/run/protected").await, ["file"]);
+        assert_eq!(client.restore_from_trash("/", None, None).await.unwrap(), ["/work/run/a"]);
+        assert_denied(client.get_trash_policy("/secret").await);
     });
 }

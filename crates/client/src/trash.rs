@@ -1,0 +1,100 @@
+//! Lists, restores and deletes the files in the trash.
+
+use std::cmp::Reverse;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use piecelog_proto::namespace::{Location, NamespaceChange};
+use piecelog_proto::path::StorePath;
+use piecelog_proto::trash::{
+    GetTrashPolicy, ListTrash, MAX_TRASH_PAGE_LENGTH, TrashEntry, TrashPolicy,
+};
+use piecelog_proto::{ErrorKind, FileId, GroupId, Result, format_error};
+
+use crate::Client;
+
+const MAX_CONCURRENT_RESTORATIONS: usize = 64;
+
+impl Client {
+    /// Returns the files in the trash whose former path is `path` or lies below it. They are ordered
+    /// by that path, and then from the last removal to the first.
+    pub async fn list_trash(&self, path: &str) -> Result<Vec<TrashEntry>> {
+        let mut request = ListTrash { path: StorePath::parse(path)?, start_after: None };
+        let mut entries = Vec::new();
+        loop {
+            let page = self.session.query_group(GroupId::ROOT, &request).await?;
+            entries.extend(page.entries);
+            request.start_after = page.next_start;
+            if request.start_after.is_none() {
+                entries.sort_by_key(|entry| Reverse(entry.removal.revision));
+                entries.sort_by(|left, right| left.path.cmp(&right.path));
+                return Ok(entries);
+            }
+        }
+    }
+
+    /// Restores the file that was last removed from `path`, or that with `file_id`, and returns the
+    /// new paths. `target` takes the place of `path` in them.
+    ///
+    /// If `path` was a directory, this restores the last file of each path below it, one at a time,
+    /// and skips the paths that exist. It fails with `AlreadyExists` if all of them do.
+    pub async fn restore_from_trash(
+        &self,
+        path: &str,
+        target: Option<&str>,
+        file_id: Option<FileId>,
+    ) -> Result<Vec<String>> {
+        let (path, target) = (StorePath::parse(path)?, StorePath::parse(target.unwrap_or(path))?);
+        let mut entries = self.list_trash(path.as_str()).await?;
+        entries.retain(|entry| file_id.is_none_or(|id| id == entry.removal.file.id));
+        entries.dedup_by(|later, first| later.path == first.path);
+        let Some(newest) = entries.iter().max_by_key(|entry| entry.removal.revision) else {
+            let id_text = file_id.map(|id| format!(" with ID {id}")).unwrap_or_default();
+            let path = path.as_str();
+            return Err(format_error!(NotFound, "the trash has no file{id_text} from {path:?}"));
+        };
+        let was_file = newest.path == path.as_str();
+        entries.retain(|entry| (entry.path == path.as_str()) == was_file);
+        let prefix_length = path.as_str().trim_end_matches('/').len();
+        let restorations = stream::iter(entries).map(|entry| {
+            let target = Location::parse(&format!("{target}{}", &entry.path[prefix_length..]));
+            async move {
+                let (file, target) = (entry.removal.file, target?);
+                let path = target.path.to_string();
+                match self.change_namespace(NamespaceChange::RestoreFile { file, target }).await {
+                    Err(error) if error.kind != ErrorKind::AlreadyExists => Err(error),
+                    result => Ok(result.map(|_| path)),
+                }
+            }
+        });
+        let results: Vec<_> =
+            restorations.buffered(MAX_CONCURRENT_RESTORATIONS).try_collect().await?;
+        match results.iter().any(Result::is_ok) {
+            true => Ok(results.into_iter().flatten().collect()),
+            false => results.into_iter().collect(),
+        }
+    }
+
+    /// Deletes the files that [`Self::list_trash`] gives, and returns them. It needs an admin token.
+    pub async fn empty_trash(&self, path: &str) -> Result<Vec<TrashEntry>> {
+        let entries = self.list_trash(path).await?;
+        for page in entries.chunks(MAX_TRASH_PAGE_LENGTH) {
+            let removals = page.iter().map(|entry| entry.removal).collect();
+            let path = StorePath::parse(path)?;
+            self.change_namespace(NamespaceChange::EmptyTrash { path, removals }).await?;
+        }
+        Ok(entries)
+    }
+
+    /// Returns the policy that applies in the directory `path`.
+    pub async fn get_trash_policy(&self, path: &str) -> Result<TrashPolicy> {
+        let request = GetTrashPolicy { location: Location::parse(path)? };
+        self.session.query_group(GroupId::ROOT, &request).await
+    }
+
+    /// Sets the policy for later removals below the directory `path`. With `None`, that of its parent
+    /// applies. It needs an admin token.
+    pub async fn set_trash_policy(&self, path: &str, policy: Option<TrashPolicy>) -> Result<()> {
+        let change = NamespaceChange::SetTrashPolicy { location: Location::parse(path)?, policy };
+        self.change_namespace(change).await.map(drop)
+    }
+}

@@ -1,0 +1,177 @@
+//! Charges files to accounts, and refuses the commands that would exceed an allowance.
+
+use piecelog_proto::log::{Change, CreateHistory, RequestHeader, VersionSelector};
+use piecelog_proto::publication::VersionAction;
+use piecelog_proto::quota::{Account, UpdateAccounts};
+use piecelog_proto::{Error, FileId, InodeId, Result, RpcError, format_error};
+
+use super::LogState;
+use crate::file::File;
+use crate::{Command, CommitInline};
+
+/// A command needs `byte_count` bytes of allowance, which its account lacks.
+#[derive(Clone, Debug)]
+pub struct Shortage {
+    pub account: InodeId,
+    pub byte_count: u64,
+    /// Identifies the request of a client. It settles nothing.
+    pub header: Option<RequestHeader>,
+}
+
+impl LogState {
+    pub fn list_accounts(&self) -> Vec<(InodeId, Account)> {
+        self.context.accounts.by_directory.iter().map(|(&id, &account)| (id, account)).collect()
+    }
+
+    /// Returns the shortage for which a command was last refused. It is not replicated state.
+    pub fn take_shortage(&mut self) -> Option<Shortage> {
+        self.last_shortage.take()
+    }
+
+    /// Must precede each command. A refusal stores no result.
+    #[inline]
+    pub(super) fn check_allowance(&mut self, command: &Command) -> Result<(), RpcError> {
+        let Some(shortage) = self.find_shortage(command) else { return Ok(()) };
+        self.last_shortage = Some(shortage);
+        Err(RpcError::Refused("the root group has not granted room in the quota yet".into()))
+    }
+
+    #[inline]
+    pub fn find_shortage(&self, command: &Command) -> Option<Shortage> {
+        let (header, (account, byte_count)) = match command {
+            Command::CreateChargedFile(request) => (None, self.find_clone_growth(request)?),
+            Command::RestoreFile(request) => {
+                let (account, file) = (request.account?, self.files.get(&request.file.id)?);
+                let is_new = request.revision > file.trash_revision;
+                let is_charged = is_new && file.versions.account != Some(account);
+                (None, (account, is_charged.then(|| get_size(&file))?))
+            }
+            _ if self.context.accounts.by_directory.is_empty() => return None,
+            _ => self.find_commit_growth(command).map(|(header, growth)| (Some(header), growth))?,
+        };
+        let has_result =
+            |header: &RequestHeader| self.find_response(header.lease.id, header.sequence).is_some();
+        if byte_count <= self.context.accounts.get_allowance(account)
+            || header.is_some_and(has_result)
+        {
+            return None;
+        }
+        let header = header.map(|header| RequestHeader { settled: Default::default(), ..*header });
+        Some(Shortage { account, byte_count, header })
+    }
+
+    fn find_clone_growth(&self, request: &CreateHistory) -> Option<(InodeId, u64)> {
+        let (source, version) =
+            request.clone_source.filter(|_| !self.is_allocated(request.file.id))?;
+        let selector = VersionSelector::Number(version);
+        let source = self.get_readable_file(source.id, &selector).ok()?;
+        Some((request.account?, source.select_version(&selector).ok()?.size))
+    }
+
+    /// Returns `None` for a command that fails anyway, or makes no charged file larger.
+    fn find_commit_growth<'a>(
+        &self,
+        command: &'a Command,
+    ) -> Option<(&'a RequestHeader, (InodeId, u64))> {
+        let find_growth = |id, find_min_size: &dyn Fn(&File) -> Option<u64>| {
+            let file = self.get_file(id).ok()?;
+            let account = file.versions.account?;
+            let byte_count = find_min_size(&file)?.saturating_sub(get_size(&file));
+            (byte_count > 0).then_some((account, byte_count))
+        };
+        match command {
+            Command::Commit(commit) | Command::CommitInline(CommitInline { commit, .. }) => {
+                let find_size = |file: &File| find_min_size(file, &commit.change);
+                Some((&commit.header, find_growth(commit.file.id, &find_size)?))
+            }
+            Command::CommitStep(step) => {
+                Some((&step.header, find_growth(step.file.id, &|_| step.find_end())?))
+            }
+            Command::BoundedChange { change, max_version: Some(_) }
+                if matches!(change.action, VersionAction::Restore { .. }) =>
+            {
+                let find_size =
+                    |file: &File| Some(file.select_version(&change.selector).ok()?.size);
+                Some((&change.header, find_growth(change.file.id, &find_size)?))
+            }
+            _ => None,
+        }
+    }
+
+    pub(super) fn create_charged_file(&mut self, request: CreateHistory) -> Result<()> {
+        let CreateHistory { file, clone_source, retention, account } = request;
+        let is_new = !self.is_allocated(file.id);
+        match clone_source {
+            Some((source, version)) => self.clone_file(source.id, version, file.id, retention)?,
+            None => self.create_file(file.id, retention),
+        }
+        if is_new {
+            self.charge_file(file.id, account);
+            self.files.pack_file(file.id);
+        }
+        Ok(())
+    }
+
+    /// Moves a stored file to `account`, whose allowance that uses up.
+    pub(super) fn charge_file(&mut self, id: FileId, account: Option<InodeId>) {
+        let file = self.files.get_mut(&id).expect("the file is stored");
+        file.versions.set_account(account, &mut self.context.accounts);
+    }
+
+    pub(super) fn update_accounts(&mut self, request: UpdateAccounts) -> Result<()> {
+        let UpdateAccounts { round, assignments, reductions, grant, .. } = request;
+        let last_round = self.context.accounts.last_round;
+        if round < last_round {
+            return Err(format_error!(Conflict, "{round:?} precedes {last_round:?}"));
+        } else if round == last_round {
+            return Ok(());
+        }
+        self.context.accounts.last_round = round;
+        for (id, account) in assignments {
+            if self.get_file(id).is_ok_and(|file| file.versions.account != account) {
+                let was_packed = !self.files.unpacked.contains_key(&id);
+                self.charge_file(id, account);
+                was_packed.then(|| self.files.pack_file(id));
+            }
+        }
+        let accounts = &mut self.context.accounts;
+        for (directory, max_bytes) in reductions {
+            accounts.update_account(directory, |account| {
+                account.allowance_bytes = account.allowance_bytes.min(max_bytes);
+            });
+        }
+        if let Some((directory, byte_count)) = grant {
+            accounts.update_account(directory, |account| account.allowance_bytes = byte_count);
+        }
+        Ok(())
+    }
+
+    /// Gives each request that has no result its error.
+    pub(super) fn fail_requests(&mut self, requests: Vec<(RequestHeader, Error)>) {
+        for (header, error) in requests {
+            let _response = self.execute_once(&header, |_| Err(error));
+        }
+    }
+}
+
+fn get_size(file: &File) -> u64 {
+    file.versions.get_latest_info().size
+}
+
+/// Returns the size of `file` after `change` if that is larger, and otherwise at most the current size.
+fn find_min_size(file: &File, change: &Change) -> Option<u64> {
+    let end = match change.get_record() {
+        Some(record) => {
+            // An inline record has no piece yet, so only its rows can be validated.
+            record.runs.iter().try_for_each(|run| run.rows.validate()).ok()?;
+            record.runs.iter().map(|run| run.rows.get_bounds().end).max().unwrap_or(0)
+        }
+        None => 0,
+    };
+    match change {
+        Change::Write { .. } => Some(end),
+        Change::Append { .. } => get_size(file).checked_add(end),
+        Change::Truncate { size } | Change::Replace { size, .. } => Some(end.max(*size)),
+        Change::Restore { selector, .. } => Some(file.select_version(selector).ok()?.size),
+    }
+}

@@ -1,0 +1,256 @@
+//! The trash: the files that have lost their last entry, but keep their inode for a time.
+//!
+//! Each such file gets a record, and is *undecided*. Once no hold keeps it, an [`Intent::Trash`]
+//! takes the place of its deletion, and either deletes the file or gives the record a deadline.
+
+mod restoration;
+
+use std::ops::Bound;
+use std::sync::Arc;
+use std::time::Duration;
+
+use imbl::{OrdMap, OrdSet};
+use piecelog_proto::digest::SetDigest;
+use piecelog_proto::namespace::{EntryKey, Inode, Location, Owner};
+use piecelog_proto::path::is_temporary_name;
+use piecelog_proto::trash::{
+    ListTrash, MAX_TRASH_PAGE_LENGTH, Removal, TrashEntry, TrashHistory, TrashPage, TrashPolicy,
+};
+use piecelog_proto::{FileId, FileKey, GroupId, InodeId, Result, require};
+use serde::{Deserialize, Serialize};
+
+pub use self::restoration::Restoration;
+use crate::tree::{ChangeContext, require_directory};
+use crate::{Intent, Namespace};
+
+const MAX_POLICY_COUNT: usize = 65_536;
+/// The deadline of a record whose retention starts at the next [`Namespace::expire_trash`], when the
+/// clock is current.
+const UNSTARTED_MS: u64 = 0;
+
+/// A snapshot stores `files` separately, in chunks, and the next two fields are indexes of it.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Trash {
+    #[serde(skip)]
+    pub(crate) files: OrdMap<FileKey, Arc<RemovedFile>>,
+    #[serde(skip)]
+    paths: OrdSet<(Arc<str>, FileKey)>,
+    #[serde(skip)]
+    deadlines: OrdSet<(u64, FileKey)>,
+    pub(crate) policies: OrdMap<InodeId, TrashPolicy>,
+    /// A sum of monotonic time that leaders have measured, so no wall clock expires a file early.
+    clock_ms: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct RemovedFile {
+    path: Arc<str>,
+    /// The mode and the owner of each directory on `path`, from the innermost.
+    parents: Vec<(u16, Option<Owner>)>,
+    revision: u64,
+    unix_ms: u64,
+    policy: TrashPolicy,
+    /// `None` while the file is undecided or being restored.
+    deadline_ms: Option<u64>,
+}
+
+impl Trash {
+    /// Returns the time on the clock of the trash until [`Namespace::expire_trash`] has work.
+    pub fn find_expiry_delay(&self) -> Option<Duration> {
+        let &(deadline_ms, _) = self.deadlines.get_min()?;
+        Some(Duration::from_millis(deadline_ms.saturating_sub(self.clock_ms)))
+    }
+
+    /// Returns a page whose entries lack their summaries. It includes the undecided files.
+    pub fn list_entries(
+        &self,
+        ListTrash { path, start_after }: &ListTrash,
+        mut is_visible: impl FnMut(FileKey) -> bool,
+    ) -> TrashPage {
+        let prefix = path.as_str().trim_end_matches('/');
+        let first_key = (prefix.into(), FileKey { group: GroupId::ROOT, id: FileId(0) });
+        let start_key = start_after.as_ref().map(|(path, file)| (path.as_str().into(), *file));
+        let start = Bound::Excluded(start_key.into_iter().fold(first_key, Ord::max));
+        let keys = self.paths.range((start, Bound::Unbounded));
+        let keys = keys.take_while(|(path, _)| path.starts_with(prefix));
+        let keys = keys.filter(|&(path, file)| {
+            matches!(path[prefix.len()..].chars().next(), None | Some('/')) && is_visible(*file)
+        });
+        let keys = Vec::from_iter(keys.take(MAX_TRASH_PAGE_LENGTH));
+        TrashPage {
+            entries: keys.iter().map(|&&(_, file)| self.describe_file(file)).collect(),
+            next_start: (keys.get(MAX_TRASH_PAGE_LENGTH - 1))
+                .map(|(path, file)| (path.to_string(), *file)),
+        }
+    }
+
+    /// Returns whether the trash keeps `file` only if it has a tag.
+    pub fn needs_tag(&self, file: FileKey) -> bool {
+        self.files.get(&file).is_some_and(|record| record.needs_tag())
+    }
+
+    pub fn add_to_digest(&self, digest: &mut SetDigest) {
+        for (file, record) in &self.files {
+            digest.add_record("trash", (file.id, &record.path, record.deadline_ms));
+        }
+    }
+
+    fn describe_file(&self, file: FileKey) -> TrashEntry {
+        let record = &self.files[&file];
+        let deadline_ms = record.deadline_ms.filter(|&time_ms| time_ms != UNSTARTED_MS);
+        let remaining_ms = deadline_ms.map(|time_ms| time_ms.saturating_sub(self.clock_ms));
+        TrashEntry {
+            removal: Removal { file, revision: record.revision },
+            path: record.path.to_string(),
+            removed_unix_ms: record.unix_ms,
+            ttl: remaining_ms.map_or(record.policy.retention, Duration::from_millis),
+            summary: Default::default(),
+        }
+    }
+
+    pub(crate) fn insert_file(&mut self, file: FileKey, record: Arc<RemovedFile>) {
+        self.paths.insert((record.path.clone(), file));
+        self.deadlines.extend(record.deadline_ms.map(|deadline_ms| (deadline_ms, file)));
+        self.files.insert(file, record);
+    }
+
+    fn remove_file(&mut self, file: FileKey) -> Option<Arc<RemovedFile>> {
+        let record = self.files.remove(&file)?;
+        self.paths.remove(&(record.path.clone(), file));
+        record.deadline_ms.map(|deadline_ms| self.deadlines.remove(&(deadline_ms, file)));
+        Some(record)
+    }
+
+    fn update_file(&mut self, file: FileKey, update: impl FnOnce(&mut RemovedFile)) {
+        let mut record = self.remove_file(file).expect("the file has a record");
+        update(Arc::make_mut(&mut record));
+        self.insert_file(file, record);
+    }
+}
+
+impl RemovedFile {
+    fn needs_tag(&self) -> bool {
+        self.deadline_ms.is_none() && !self.policy.all_files
+    }
+}
+
+impl Namespace {
+    pub fn get_trash_policy(&self, location: &Location) -> Result<TrashPolicy> {
+        let inode = self.tree.get_inode(location)?;
+        require_directory(&inode, location).map(|()| self.find_trash_policy(inode.id))
+    }
+
+    fn find_trash_policy(&self, directory: InodeId) -> TrashPolicy {
+        let mut directories = self.tree.iter_directories(directory);
+        directories.find_map(|id| self.trash.policies.get(&id)).copied().unwrap_or_default()
+    }
+
+    pub(crate) fn set_trash_policy(
+        &mut self,
+        location: &Location,
+        policy: Option<TrashPolicy>,
+    ) -> Result<Inode> {
+        let inode = self.tree.get_inode(location)?;
+        require_directory(&inode, location)?;
+        let policies = self.trash.policies.alter(|_| policy, inode.id);
+        require!(
+            policies.len() <= MAX_POLICY_COUNT,
+            "the limit of {MAX_POLICY_COUNT} trash policies is reached"
+        );
+        self.trash.policies = policies;
+        Ok(inode)
+    }
+
+    /// Records that `file` has lost `entry`, which was its last one.
+    pub(crate) fn record_removal(
+        &mut self,
+        file: FileKey,
+        entry: &EntryKey,
+        context: ChangeContext,
+    ) {
+        let mut policy = self.find_trash_policy(entry.directory);
+        if context.is_legacy() || policy.retention.is_zero() {
+            return;
+        }
+        policy.all_files &= !is_temporary_name(&entry.name);
+        let parents = self.tree.iter_directories(entry.directory);
+        let parents = parents.map(|id| self.tree.get_existing_inode(id));
+        let record = RemovedFile {
+            path: self.tree.build_path(entry).into(),
+            parents: parents.map(|inode| (inode.mode, inode.owner)).collect(),
+            revision: context.revision,
+            unix_ms: context.unix_ms,
+            policy,
+            deadline_ms: None,
+        };
+        self.trash.insert_file(file, Arc::new(record));
+    }
+
+    /// Returns the intent that replaces the deletion of `file`, if it has a record.
+    pub(crate) fn build_trash_intent(&self, file: FileKey) -> Option<Intent> {
+        let keeps_untagged = !self.trash.files.get(&file)?.needs_tag();
+        let revision = self.tree.get_revision();
+        Some(Intent::Trash(TrashHistory { file, revision, keeps_untagged }))
+    }
+
+    pub(crate) fn finish_trashing(&mut self, request: TrashHistory, is_kept: bool) {
+        let file = request.file;
+        if self.intents.get(&file) != Some(&Intent::Trash(request)) {
+            return;
+        }
+        self.intents.remove(&file);
+        if is_kept {
+            self.trash.update_file(file, |record| record.deadline_ms = Some(UNSTARTED_MS));
+        } else {
+            self.trash.remove_file(file);
+            self.tree.discard_inode(file.id.into());
+        }
+    }
+
+    /// Advances the clock, and handles a bounded number of due deadlines.
+    pub(crate) fn expire_trash(&mut self, elapsed: Duration) {
+        let clock_ms = self.trash.clock_ms + elapsed.as_millis() as u64;
+        self.trash.clock_ms = clock_ms;
+        let deadlines = self.trash.deadlines.iter().copied();
+        let deadlines = deadlines.take_while(|&(deadline_ms, _)| deadline_ms <= clock_ms);
+        for (deadline_ms, file) in Vec::from_iter(deadlines.take(MAX_TRASH_PAGE_LENGTH)) {
+            if deadline_ms != UNSTARTED_MS {
+                self.purge_file(file);
+                continue;
+            }
+            self.trash.update_file(file, |record| {
+                let retention_ms = record.policy.retention.as_nanos().div_ceil(1_000_000);
+                let retention_ms = retention_ms.try_into().unwrap_or(u64::MAX);
+                record.deadline_ms = Some(clock_ms.saturating_add(retention_ms));
+            });
+        }
+    }
+
+    /// Deletes the files that are still in the trash for these removals, and are not being restored.
+    pub(crate) fn purge_files(&mut self, removals: &[Removal]) -> Result<()> {
+        let count = removals.len();
+        require!(
+            count <= MAX_TRASH_PAGE_LENGTH,
+            "{count} files exceed the limit of {MAX_TRASH_PAGE_LENGTH}"
+        );
+        for &Removal { file, revision } in removals {
+            if self.trash.files.get(&file).is_some_and(|record| record.revision == revision)
+                && !matches!(self.intents.get(&file), Some(Intent::Restore(_)))
+            {
+                self.purge_file(file);
+            }
+        }
+        Ok(())
+    }
+
+    fn purge_file(&mut self, file: FileKey) {
+        self.trash.remove_file(file);
+        let is_held = match self.intents.get(&file) {
+            Some(intent) => *intent == Intent::Release,
+            None => self.holds.retain_file(file),
+        };
+        if !is_held {
+            self.delete_files([file]);
+        }
+    }
+}

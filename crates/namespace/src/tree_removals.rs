@@ -1,0 +1,131 @@
+//! The removal of a directory with all its entries, in commands of bounded size.
+//!
+//! Each step removes the first leaves of the tree, exactly as `Remove` requests of the same caller
+//! would. The last step records the result of the request, so any leader can continue.
+
+use piecelog_proto::cluster::ClusterMap;
+use piecelog_proto::namespace::{
+    ChangeNamespace, ChangeOptions, EntryKey, Inode, LinkPolicy, Location, NamespaceChange,
+};
+use piecelog_proto::{InodeId, Result, format_error, require};
+use serde::{Deserialize, Serialize};
+
+use crate::tree::ChangeContext;
+use crate::{ChangeProgress, Namespace, RecordedRevisions};
+
+const MAX_ENTRIES_PER_STEP: usize = 256;
+const MAX_TREE_REMOVAL_COUNT: usize = 4096;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct TreeRemoval {
+    directory: Inode,
+    /// The path of `directory` at the start.
+    path: String,
+    options: ChangeOptions,
+    /// The inodes of the last step. The leader waits for their intents and caches before the next one.
+    pub pending_inodes: Vec<InodeId>,
+}
+
+impl Namespace {
+    pub(crate) fn begin_tree_removal(
+        &mut self,
+        request_id: u128,
+        location: &Location,
+        options: ChangeOptions,
+    ) -> Result<ChangeProgress> {
+        let directory = self.tree.get_entry_inode(location)?;
+        let entry = self.tree.get_entry(directory.id);
+        let entry = entry
+            .ok_or_else(|| format_error!(InvalidArgument, "cannot remove the root directory"))?;
+        require!(
+            self.tree_removals.len() < MAX_TREE_REMOVAL_COUNT,
+            "the limit of {MAX_TREE_REMOVAL_COUNT} running removals of trees is reached"
+        );
+        let path = self.tree.build_path(entry);
+        let options = ChangeOptions { preconditions: Vec::new(), ..options };
+        let removal = TreeRemoval { directory, path, options, pending_inodes: Vec::new() };
+        self.tree_removals.insert(request_id, removal);
+        Ok(ChangeProgress::RemovingTree)
+    }
+
+    /// Returns [`ChangeProgress::Announced`] if the next step needs that announcement to be recorded.
+    pub(crate) fn continue_tree_removal(
+        &mut self,
+        request_id: u128,
+        recorded: &RecordedRevisions,
+        map: &ClusterMap,
+        context: ChangeContext,
+    ) -> Option<ChangeProgress> {
+        let mut removal = self.tree_removals.remove(&request_id)?;
+        let result = match self.remove_leaves(&mut removal, recorded, map, context) {
+            Ok(None) => Ok(removal.directory.into()),
+            Ok(progress) => {
+                self.tree_removals.insert(request_id, removal);
+                return progress;
+            }
+            Err(error) => Err(error),
+        };
+        self.results.record_result(request_id, result, context);
+        None
+    }
+
+    /// Returns `None` once the directory no longer exists.
+    fn remove_leaves(
+        &mut self,
+        TreeRemoval { directory, path, options, pending_inodes }: &mut TreeRemoval,
+        recorded: &RecordedRevisions,
+        map: &ClusterMap,
+        context: ChangeContext,
+    ) -> Result<Option<ChangeProgress>> {
+        let Some(top_entry) = self.tree.get_entry(directory.id).cloned() else { return Ok(None) };
+        if self.tree.build_path(&top_entry) != *path {
+            return Err(format_error!(Conflict, "{path:?} was renamed during its removal"));
+        }
+        pending_inodes.clear();
+        let mut checked_parent = None;
+        while pending_inodes.len() < MAX_ENTRIES_PER_STEP {
+            let leaf = self.tree.find_first_leaf(directory.id);
+            // The result must follow the intents of all files.
+            if leaf.is_none() && !pending_inodes.is_empty() {
+                break;
+            }
+            // A directory with tags cannot be removed, so it keeps its entries too.
+            let parent = leaf
+                .map(|leaf| leaf.directory)
+                .filter(|&id| checked_parent.replace(id) != Some(id));
+            for id in parent.into_iter().flat_map(|id| self.tree.iter_directories(id)) {
+                let entry = self.tree.get_entry(id).expect("the directory is not the root");
+                self.protect_tagged_trees(&self.build_removal(entry)?)?;
+                if id == directory.id {
+                    break;
+                }
+            }
+            let request = ChangeNamespace {
+                request_id: 0,
+                known_result_count: 0,
+                change: self.build_removal(leaf.unwrap_or(&top_entry))?,
+                options: options.clone(),
+                leases: Vec::new(),
+            };
+            match self.apply_change(request, recorded, map, context)? {
+                ChangeProgress::Applied(applied) if applied.inode.id == directory.id => {
+                    return Ok(None);
+                }
+                ChangeProgress::Applied(applied) => pending_inodes.push(applied.inode.id),
+                ChangeProgress::Pending { file } => {
+                    pending_inodes.push(file.id.into());
+                    break;
+                }
+                progress => return Ok(Some(progress)),
+            }
+        }
+        Ok(Some(ChangeProgress::RemovingTree))
+    }
+
+    /// Names `entry` by its path, for the message of an error, unless that is too long.
+    fn build_removal(&self, entry: &EntryKey) -> Result<NamespaceChange> {
+        let location = Location::parse(&self.tree.build_path(entry))
+            .or_else(|_| Location::from_name(entry.directory, &entry.name))?;
+        Ok(NamespaceChange::Remove { location: Location { links: LinkPolicy::Never, ..location } })
+    }
+}

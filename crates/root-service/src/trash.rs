@@ -1,0 +1,107 @@
+//! Lists the trash, and expires its files on the root leader.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::try_join_all;
+use piecelog_namespace::NamespaceCommand;
+use piecelog_proto::trash::{
+    DescribeHistories, GetTrashPolicy, ListTrash, MAX_TRASH_PAGE_LENGTH, TrashPage, TrashPolicy,
+};
+use piecelog_proto::{FileId, GroupId, RpcError};
+use piecelog_raft::Replica;
+use piecelog_rpc::{Peer, Router};
+use tokio::time::{Instant, sleep};
+
+use super::machine::RootCommand;
+use super::{RootMachine, RootService, restricted_queries};
+
+const EXPIRY_CHECK_INTERVAL: Duration = Duration::from_millis(500);
+/// A change of the leader extends the retention by up to this time.
+const MAX_CLOCK_LAG: Duration = Duration::from_secs(60);
+
+impl RootService {
+    pub(super) fn register_trash_requests(self: &Arc<Self>, router: &mut Router) {
+        self.add_peer_handler(router, Self::list_trash);
+        self.add_peer_handler(router, Self::get_trash_policy);
+    }
+
+    async fn get_trash_policy(
+        self: Arc<Self>,
+        GetTrashPolicy { location }: GetTrashPolicy,
+        peer: Arc<Peer>,
+    ) -> Result<TrashPolicy, RpcError> {
+        let get_policy = |RootMachine { namespace, .. }: &RootMachine| {
+            restricted_queries::look_up(&namespace.tree, &location, &peer)?;
+            namespace.get_trash_policy(&location)
+        };
+        Ok(self.query_latest(get_policy).await??)
+    }
+
+    async fn list_trash(
+        self: Arc<Self>,
+        request: ListTrash,
+        peer: Arc<Peer>,
+    ) -> Result<TrashPage, RpcError> {
+        let read_state = |RootMachine { namespace, .. }: &RootMachine| {
+            (namespace.trash.clone(), namespace.tree.clone())
+        };
+        let (trash, tree) = self.query_latest(read_state).await?;
+        let list_entries = {
+            let trash = trash.clone();
+            move || {
+                let mut scoped = peer.get_scope().map(|scope| tree.restrict(scope));
+                trash.list_entries(&request, |file| {
+                    scoped.as_mut().is_none_or(|tree| tree.get_file_permissions(file).is_visible)
+                })
+            }
+        };
+        // A restricted token may have to pass many files that it cannot see.
+        let mut page = self.context.environment.run_blocking(list_entries).await;
+        let mut files_by_group = BTreeMap::<GroupId, Vec<FileId>>::new();
+        for file in page.entries.iter().map(|entry| entry.removal.file) {
+            files_by_group.entry(file.group).or_default().push(file.id);
+        }
+        let context = &self.context;
+        let queries = files_by_group.into_iter().map(|(group, files)| async move {
+            let request = DescribeHistories { group, files };
+            let summaries = context.call_group(group, &request).await.map_err(|error| {
+                RpcError::Refused(format!("log group {group} has not answered: {error}"))
+            })?;
+            Ok::<_, RpcError>(request.files.into_iter().zip(summaries))
+        });
+        let summaries = try_join_all(Vec::from_iter(queries)).await?;
+        let summaries = BTreeMap::from_iter(summaries.into_iter().flatten());
+        page.entries.retain_mut(|entry| {
+            let file = entry.removal.file;
+            let Some(&Some(summary)) = summaries.get(&file.id) else { return false };
+            entry.summary = summary;
+            summary.tag_count > 0 || !trash.needs_tag(file)
+        });
+        Ok(page)
+    }
+
+    pub(super) async fn expire_trash(&self, replica: &Replica<RootMachine>, term: u64) {
+        // It follows the previous command, so no time counts twice.
+        let mut start_time = Instant::now();
+        loop {
+            let elapsed = start_time.elapsed();
+            let delay = replica.read_state().namespace.trash.find_expiry_delay();
+            // A long queue of deletions would delay the intents of creations.
+            let has_backlog =
+                replica.read_state().namespace.count_intents() > MAX_TRASH_PAGE_LENGTH;
+            if delay.is_none_or(|delay| elapsed < delay.min(MAX_CLOCK_LAG)) {
+                sleep(EXPIRY_CHECK_INTERVAL).await;
+            } else if has_backlog {
+                sleep(EXPIRY_CHECK_INTERVAL / 10).await;
+            } else {
+                let command = RootCommand::Namespace(NamespaceCommand::ExpireTrash { elapsed });
+                if replica.execute_in_term(term, command).await.is_err() {
+                    sleep(EXPIRY_CHECK_INTERVAL).await;
+                }
+                start_time = Instant::now();
+            }
+        }
+    }
+}
