@@ -32,6 +32,24 @@ A log replica keeps one map entry for each file of each tag, shared or not. The 
 `clone` and `restore` run in the client, with the existing operations on single entries. They are therefore not atomic. A server-side version would need
 a second kind of draft that creates histories, and could still not restore files of several groups at one instant.
 
+## Measurements
+
+Commit 34224690, a release build without LTO, three nodes of `cluster up` on one idle machine with 32 cores. `cargo run --release --example directory_tag /run 10000 5`
+adds and removes five tags of 10,000 files of 8 KiB, while one writer per log group writes 1 KiB to a file of the tree. The writes are timed for 500 ms from the start of each operation.
+The cells are the ranges of three runs, in ms.
+
+| Data on | Operation | Median duration | Writes, p99 | Writes, maximum |
+|---|---|---|---|---|
+| ext4 | None | | 2.4 to 2.5 | 3.9 to 4.4 |
+| | Add | 55 to 67 | 5.1 to 5.6 | 9.2 to 10.1 |
+| | Remove | 2.2 to 2.7 | 5.7 to 6.4 | 8.6 to 10.8 |
+| tmpfs | None | | 3.1 to 5.7 | 7.3 to 78.8 |
+| | Add | 53 to 65 | 4.7 to 5.3 | 8.5 to 14.4 |
+| | Remove | 1.8 to 2.4 | 5.1 to 5.4 | 10.2 to 14.1 |
+
+On ext4, the slowest write exceeds the median of 1.4 ms by 8.8 ms at most during an addition. On tmpfs it exceeds 10 ms in two of three runs, but so does one without any tag.
+A smaller `MAX_HOLDS_PER_COMMAND` was not tried. A synthetic tree of 3,000 files with equal attributes takes 26 bytes per entry in the root group.
+
 ## Wrong guesses
 
 - A hold that survives deletion seemed to be just a pin. But the deletion unseals all blocks, and sealing skipped deleted files, because pins are short.
