@@ -84,7 +84,9 @@ impl EventLoops {
     /// A request loop calls this for each poll of a connection, and samples its load here.
     pub(super) fn count_active_request_loops(&self) -> usize {
         if let Some(Some(sample)) = update_sampler(|sampler| sampler.record_poll(Instant::now())) {
-            self.active_count.store(self.load.lock().record_sample(sample), Relaxed);
+            let mut load = self.load.lock();
+            load.record_sample(sample);
+            self.active_count.store(load.active_count, Relaxed);
         }
         self.active_count.load(Relaxed)
     }

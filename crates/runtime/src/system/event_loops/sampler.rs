@@ -8,8 +8,6 @@ use crate::event_loop::take_paced_request_count;
 /// Shorter samples would mistake bursts for saturation, and each change of the number of loops moves
 /// connections (`journal/decisions/event-loops.md`).
 pub(super) const SAMPLE_INTERVAL: Duration = Duration::from_millis(50);
-/// A loop that is idle for less than this share of a sample is saturated.
-const MIN_IDLE_SHARE: f64 = 0.03;
 /// The least time between two wakeups of a paced loop.
 const POLL_INTERVAL: Duration = Duration::from_micros(500);
 /// With fewer paced requests, most would still have a wakeup of their own.
@@ -19,29 +17,24 @@ const MAX_POLLS_PER_PACED_REQUEST: u64 = 4;
 
 pub(super) struct Sampler {
     start_time: Instant,
-    start_thread_times: ThreadTimes,
     idle_time: Duration,
     poll_count: u64,
     /// When the loop last became idle, and when it last stopped being so.
     park_time: Instant,
     wake_time: Instant,
-    /// The results of the previous samples.
+    /// The result of the previous sample.
     is_paced: bool,
-    saturated_time: Duration,
 }
 
 impl Sampler {
-    /// The sampler must stay on the calling thread.
     pub(super) fn new(now: Instant) -> Self {
         Self {
             start_time: now,
-            start_thread_times: ThreadTimes::read(),
             idle_time: Duration::ZERO,
             poll_count: 0,
             park_time: now,
             wake_time: now,
             is_paced: false,
-            saturated_time: Duration::ZERO,
         }
     }
 
@@ -61,46 +54,12 @@ impl Sampler {
         self.poll_count += 1;
         let elapsed = Some(now - self.start_time).filter(|&elapsed| elapsed >= SAMPLE_INTERVAL)?;
         let paced_count = take_paced_request_count();
-        let is_saturated = self.idle_time.div_duration_f64(elapsed) < MIN_IDLE_SHARE;
-        let next = Self {
-            wake_time: self.wake_time,
-            is_paced: paced_count as f64 >= MIN_PACED_REQUESTS_PER_SECOND * elapsed.as_secs_f64()
-                && self.poll_count <= MAX_POLLS_PER_PACED_REQUEST * paced_count,
-            saturated_time: if is_saturated {
-                self.saturated_time + elapsed
-            } else {
-                Duration::ZERO
-            },
-            ..Self::new(now)
-        };
-        let previous = std::mem::replace(self, next);
-        let (start, end) = (previous.start_thread_times, self.start_thread_times);
-        Some(Sample {
-            interval: previous.start_time..now,
-            cpu_time: end.cpu_time.saturating_sub(start.cpu_time),
-            run_queue_time: end.run_queue_time.saturating_sub(start.run_queue_time),
-            saturated_time: self.saturated_time,
-        })
-    }
-}
-
-/// The totals of the calling thread.
-#[derive(Clone, Copy)]
-struct ThreadTimes {
-    cpu_time: Duration,
-    /// The time for which it has waited for a core. It is zero without `/proc`.
-    run_queue_time: Duration,
-}
-
-impl ThreadTimes {
-    fn read() -> Self {
-        let cpu_time = rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime);
-        let fields = std::fs::read_to_string("/proc/thread-self/schedstat").unwrap_or_default();
-        let run_queue_ns = fields.split(' ').nth(1).and_then(|field| field.parse().ok());
-        Self {
-            cpu_time: cpu_time.try_into().expect("the CPU time is not negative"),
-            run_queue_time: Duration::from_nanos(run_queue_ns.unwrap_or(0)),
-        }
+        self.is_paced = paced_count as f64 >= MIN_PACED_REQUESTS_PER_SECOND * elapsed.as_secs_f64()
+            && self.poll_count <= MAX_POLLS_PER_PACED_REQUEST * paced_count;
+        let busy_time = elapsed.saturating_sub(self.idle_time);
+        let sample = Sample { start_time: self.start_time, end_time: now, busy_time };
+        (self.start_time, self.idle_time, self.poll_count) = (now, Duration::ZERO, 0);
+        Some(sample)
     }
 }
 
@@ -138,15 +97,14 @@ mod tests {
     }
 
     #[test]
-    fn an_idle_period_ends_the_saturation() {
+    fn a_sample_counts_only_its_own_idle_time() {
         let mut now = Instant::now();
         let mut sampler = Sampler::new(now);
-        let saturated_times = [0, 1, 5, 0].map(|idle_ms| {
+        for idle_time in [5, 0, 20].map(Duration::from_millis) {
             sampler.begin_idle_time(now);
-            sampler.end_idle_time(now + Duration::from_millis(idle_ms));
+            sampler.end_idle_time(now + idle_time);
             now += SAMPLE_INTERVAL;
-            sampler.record_poll(now).unwrap().saturated_time
-        });
-        assert_eq!(saturated_times, [1, 2, 0, 1].map(|count| count * SAMPLE_INTERVAL));
+            assert_eq!(sampler.record_poll(now).unwrap().busy_time, SAMPLE_INTERVAL - idle_time);
+        }
     }
 }
