@@ -34,8 +34,8 @@ pub struct RaftOptions {
     /// While this many entries are uncommitted, new commands accumulate for the next one. A slow
     /// network raises the limit.
     pub max_uncommitted_entries: u64,
-    /// The least time between the entries of concurrent paced commands. A timer rounds it up to whole
-    /// milliseconds.
+    /// The time between the entries of concurrent paced commands, or a third of it if many wait. A
+    /// timer rounds it up to whole milliseconds.
     pub pacing_interval: Duration,
     /// A replica refuses commands while this many bytes wait to be logged or applied.
     pub max_backlog_bytes: usize,

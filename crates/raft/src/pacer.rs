@@ -10,9 +10,14 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::Notify;
+use tokio::time::{Instant, sleep_until};
 
 use crate::context::DriverHandle;
 use crate::driver::Event;
+
+/// This many commands share the cost of a round well enough, so they wait for only a third of the
+/// interval (`journal/decisions/paced-commits.md`).
+const FULL_ROUND_COMMAND_COUNT: usize = 6;
 
 #[derive(Default)]
 pub(crate) struct Pacer {
@@ -21,6 +26,8 @@ pub(crate) struct Pacer {
     driver_added: Notify,
     /// The paced commands that are not complete.
     command_count: AtomicUsize,
+    /// The paced commands since the last round began.
+    new_command_count: AtomicUsize,
 }
 
 /// Counts one paced command until it is dropped.
@@ -35,6 +42,7 @@ impl Drop for PacedCommand {
 impl Pacer {
     pub fn count_command(self: &Arc<Self>) -> PacedCommand {
         self.command_count.fetch_add(1, Ordering::Relaxed);
+        self.new_command_count.fetch_add(1, Ordering::Relaxed);
         PacedCommand(self.clone())
     }
 
@@ -47,11 +55,16 @@ impl Pacer {
         loop {
             self.driver_added.notified().await;
             let has_concurrent_commands = self.command_count.load(Ordering::Relaxed) > 1;
+            self.new_command_count.store(0, Ordering::Relaxed);
             for driver in self.waiting_drivers.lock().drain(..) {
                 driver.send_event(Event::CommandsDue);
             }
             if has_concurrent_commands {
-                tokio::time::sleep(interval).await;
+                let start_time = Instant::now();
+                sleep_until(start_time + interval / 3).await;
+                if self.new_command_count.load(Ordering::Relaxed) < FULL_ROUND_COMMAND_COUNT {
+                    sleep_until(start_time + interval).await;
+                }
             }
         }
     }
@@ -60,14 +73,13 @@ impl Pacer {
 #[cfg(test)]
 mod tests {
     use tokio::sync::mpsc;
-    use tokio::time::Instant;
 
     use super::*;
 
-    const INTERVAL: Duration = Duration::from_millis(10);
+    const INTERVAL: Duration = Duration::from_millis(12);
 
-    /// Returns how long each of three consecutive commands waits beside `other_count` others.
-    async fn measure_delays(other_count: usize) -> Vec<Duration> {
+    /// Returns how long each of three consecutive sets of commands waits beside `other_count` others.
+    async fn measure_delays(set_size: usize, other_count: usize) -> Vec<Duration> {
         let (pacer, (events, mut receiver)) = (Arc::<Pacer>::default(), mpsc::unbounded_channel());
         let status = Mutex::new((Default::default(), Instant::now()));
         let driver = Arc::new(DriverHandle { envelopes: mpsc::channel(1).0, events, status });
@@ -75,7 +87,8 @@ mod tests {
         let send_commands = async {
             let mut delays = Vec::new();
             for _ in 0..3 {
-                let (_command, start_time) = (pacer.count_command(), Instant::now());
+                let _commands = Vec::from_iter((0..set_size).map(|_| pacer.count_command()));
+                let start_time = Instant::now();
                 pacer.schedule_driver(driver.clone());
                 assert!(matches!(receiver.recv().await, Some(Event::CommandsDue)));
                 delays.push(start_time.elapsed());
@@ -91,7 +104,16 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn only_concurrent_commands_wait() {
-        assert_eq!(measure_delays(0).await, [Duration::ZERO; 3]);
-        assert_eq!(measure_delays(1).await, [Duration::ZERO, INTERVAL, INTERVAL]);
+        assert_eq!(measure_delays(1, 0).await, [Duration::ZERO; 3]);
+        assert_eq!(measure_delays(1, 1).await, [Duration::ZERO, INTERVAL, INTERVAL]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_full_round_starts_early() {
+        for (set_size, delay) in
+            [(FULL_ROUND_COMMAND_COUNT - 1, INTERVAL), (FULL_ROUND_COMMAND_COUNT, INTERVAL / 3)]
+        {
+            assert_eq!(measure_delays(set_size, 0).await, [Duration::ZERO, delay, delay]);
+        }
     }
 }
