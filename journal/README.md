@@ -28,6 +28,7 @@ Each entry has a problem, the options with their numbers, and the choice.
 - [Directory tags](decisions/directory-tags.md)
 - [Erasure coding: the code and the client](decisions/erasure-coding.md)
 - [Event loops, and one buffer per thread](decisions/event-loops.md)
+- [Paced polling, and the limit of one machine](decisions/paced-polling.md)
 - [The MPI-IO layer, and xarray URLs](decisions/mpi-io-layer.md)
 - [Only a command forms a cluster](decisions/explicit-formation.md)
 - [Encoding, transport and the injected platform](decisions/foundations.md)

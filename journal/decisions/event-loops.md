@@ -43,7 +43,7 @@ The first cell was also the machine's first run, in which the host may have had 
 **The first rule was wrong.** A loop that is 60% busy has many samples of 10 ms above 80%, so connections moved to and fro, and CPU time understates a
 loop that waits for a core. The rule now needs 97% of 50 ms without parking, and shrinks to 85%. A burst therefore takes 150 ms to reach eight loops.
 
-The polling interval saves 5% and delays a lone writer, so it needs a rule for slow clients like that of [paced commits](paced-commits.md). It is not built.
+The polling interval saves 5% and delays a lone writer, so it needs a rule for slow clients like that of [paced commits](paced-commits.md). It was [built later](paced-polling.md).
 
 ## What stands in the way of 50,000 writes/s
 

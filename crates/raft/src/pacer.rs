@@ -16,7 +16,7 @@ use crate::context::DriverHandle;
 use crate::driver::Event;
 
 /// This many commands share the cost of a round well enough, so they wait for only a third of the
-/// interval (`journal/decisions/paced-commits.md`).
+/// interval (`journal/decisions/paced-polling.md`).
 const FULL_ROUND_COMMAND_COUNT: usize = 6;
 
 #[derive(Default)]
