@@ -50,8 +50,11 @@ impl Assignment {
     }
 
     pub async fn connect_client(&self, access: ClusterAccess) -> anyhow::Result<Client> {
-        let options =
-            ClientOptions { timeout: self.common().operation_timeout, ..Default::default() };
+        let options = ClientOptions {
+            timeout: self.common().operation_timeout,
+            host_name: piecelog_client::get_host_name(),
+            ..Default::default()
+        };
         Ok(Client::connect(Environment::from_current_runtime(), access, options).await?)
     }
 }

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use piecelog_proto::audit::{AddAuditRecord, AuditRecord, ListRootAudit};
+use piecelog_proto::cluster::ClusterSettings;
 use piecelog_proto::membership::{AdminChange, ChangeNode, NodeChange, TokenInfo};
 use piecelog_rpc::{Peer, Router};
 
@@ -48,7 +49,9 @@ impl RootService {
                 };
                 (action, map.nodes.get(node).map_or(node.to_string(), |info| info.name.clone()))
             }
-            AdminChange::Settings(request) => ("settings", format!("{:?}", request.settings)),
+            AdminChange::Settings(request) => {
+                ("settings", list_changed_fields(&map.settings, &request.settings))
+            }
             AdminChange::Revocation(request) => ("token revoke", request.name.clone()),
         }
     }
@@ -64,4 +67,25 @@ pub(super) fn describe_new_token(token: &TokenInfo) -> (&'static str, String) {
         }
     }
     ("token create", detail)
+}
+
+/// The pretty form of `Debug` has one line per field.
+fn list_changed_fields(old: &ClusterSettings, new: &ClusterSettings) -> String {
+    let [old, new] = [old, new].map(|settings| format!("{settings:#?}"));
+    let lines = new.lines().filter(|&line| !old.lines().any(|old_line| old_line == line));
+    Vec::from_iter(lines.map(|line| line.trim().trim_end_matches(','))).join(", ")
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+
+    #[test]
+    fn a_record_names_only_the_changed_settings() {
+        let old = ClusterSettings::default();
+        let new = ClusterSettings { lease_timeout: Duration::from_secs(7), ..old };
+        assert_eq!(list_changed_fields(&old, &new), "lease_timeout: 7s");
+    }
 }
