@@ -2,8 +2,8 @@
 """Measures a cluster in two halls and a third site, each in a network namespace. It needs root.
 
 `traffic` reports the write latency, the bytes on disk and the bytes between the halls. `outage` cuts
-one hall off under load, and restores it. It reports the longest write in the other hall, and checks
-histories that are recorded in both. The load runs in hall-b. The result is one line of JSON.
+the hall of the root leader off, and restores it. It reports the longest write of the load in the
+other hall, and checks histories that are recorded in both. The result is one line of JSON.
 """
 
 import argparse
@@ -26,7 +26,6 @@ from pathlib import Path
 from typing import Any
 
 SITES = ["hall-a", "hall-b", "site-c"]
-LOST_SITE, LOAD_SITE = SITES[:2]
 MTU_BYTES = 60000
 TUNSETIFF = 0x400454CA
 IFF_TUN, IFF_NO_PI = 0x1, 0x1000
@@ -90,7 +89,7 @@ def set_site_blocked(site: str, is_blocked: bool) -> None:
 
 def count_link_bytes() -> int:
     """Returns the bytes that have crossed the link between the halls, in both directions."""
-    command = ["ip", "-n", LOAD_SITE, "-json", "-stats", "link", "show", f"{LOAD_SITE}.{LOST_SITE}"]
+    command = ["ip", "-n", SITES[0], "-json", "-stats", "link", "show", ".".join(SITES[:2])]
     counters = json.loads(subprocess.check_output(command))[0]["stats64"]
     return int(counters["rx"]["bytes"] + counters["tx"]["bytes"])
 
@@ -108,6 +107,7 @@ def wait_until(condition: Callable[[], object]) -> float:
 class Cluster:
     def __init__(self, binary: Path, directory: Path, stack: contextlib.ExitStack) -> None:
         self.binary, self.directory, self.stack = binary, directory, stack
+        self.client_site = SITES[0]
 
     def start_process(self, site: str, *command: object, **options: Any) -> "subprocess.Popen[str]":
         environment = os.environ | {"PIECELOG_CONFIG": str(self.directory / f"{site}.toml")}
@@ -120,7 +120,7 @@ class Cluster:
     def start_client(self, arguments: str) -> "subprocess.Popen[str]":
         command = [self.binary, *arguments.split(), "--json"]
         return self.start_process(
-            LOAD_SITE, *command, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL
+            self.client_site, *command, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL
         )
 
     def query_json(self, arguments: str) -> Any:
@@ -196,35 +196,38 @@ def measure_traffic(cluster: Cluster, bench_options: str) -> dict[str, Any]:
 
 def measure_outage(cluster: Cluster, bench_options: str, seconds: float) -> dict[str, Any]:
     faults = cluster.binary.with_name("piecelog-faults")
-    histories = [cluster.directory / f"{site}.jsonl" for site in SITES[:2]]
+    status = cluster.get_status()
+    leader = status["raft_groups"][0]["leader"]
+    lost_site = next(node["site"] for node in status["nodes"] if node["name"] == leader)
+    cluster.client_site = next(site for site in SITES if site != lost_site)
+    sites = [lost_site, cluster.client_site]
+    histories = [cluster.directory / f"{site}.jsonl" for site in sites]
     recorders = [
         cluster.start_process(site, faults, "record", f"--clock={clock}", path, stdout=sys.stderr)
-        for clock, (site, path) in enumerate(zip(SITES, histories, strict=False))
+        for clock, (site, path) in enumerate(zip(sites, histories, strict=True))
     ]
     bench = cluster.start_client(f"bench forecast --duration {seconds + 12}s {bench_options}")
     time.sleep(5)
-    leaders = [group["leader"] for group in cluster.get_status()["raft_groups"]]
-    set_site_blocked(LOST_SITE, is_blocked=True)
+    set_site_blocked(lost_site, is_blocked=True)
     histories.append(cluster.directory / "isolation.jsonl")
     with histories[-1].open("w") as output:
         command = [faults, "record-isolation", "--clock=0", f"--duration={seconds}s"]
         subprocess.run(command, stdout=output, check=True)
-    set_site_blocked(LOST_SITE, is_blocked=False)
+    set_site_blocked(lost_site, is_blocked=False)
     recovery_seconds = wait_until(lambda: cluster.get_status()["health"] == "healthy")
     report = json.loads(bench.communicate()[0])
     for recorder in recorders:
         recorder.send_signal(signal.SIGTERM)
         recorder.wait()
     command = [faults, "verify", "--clock-skew=100us", *histories]
-    verification = cluster.start_process(LOAD_SITE, *command, stdout=sys.stderr)
+    verification = cluster.start_process(cluster.client_site, *command, stdout=sys.stderr)
     return summarize_report(report) | {
-        "root_leader": leaders[0],
         "longest_write_ms_by_second": [
             round(second["write_latency_ms"]["max"]) for second in report["time_series"]
         ],
         "recovery_seconds": round(recovery_seconds, 1),
-        "stored_bytes": [cluster.sum_storage_counter("put_bytes", site) for site in SITES[:2]],
-        "repaired_bytes": cluster.sum_storage_counter("repaired_bytes", LOST_SITE),
+        "stored_bytes": [cluster.sum_storage_counter("put_bytes", site) for site in sites],
+        "repaired_bytes": cluster.sum_storage_counter("repaired_bytes", lost_site),
         "is_history_valid": verification.wait() == 0,
     }
 
