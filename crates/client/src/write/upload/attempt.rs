@@ -97,9 +97,11 @@ impl Attempt {
         }
     }
 
+    /// Ends the attempt with the acknowledgements that it has. No request remains to be sent.
     pub(super) fn fail_open_requests(&mut self) {
-        self.change_states(SlotState::Sent, SlotState::Failed);
-        self.change_states(SlotState::Refused, SlotState::Failed);
+        for state in [SlotState::Deferred, SlotState::Due, SlotState::Sent, SlotState::Refused] {
+            self.change_states(state, SlotState::Failed);
+        }
     }
 
     pub(super) fn resume_deferred_requests(&mut self) {
@@ -175,6 +177,7 @@ mod tests {
     use std::iter;
 
     use piecelog_proto::StorageGroupId;
+    use piecelog_proto::cluster::RedundancyScheme;
 
     use super::Progress::{Complete, Failed, Pending, Quorum};
     use super::*;
@@ -231,6 +234,21 @@ mod tests {
         attempt.record_response(0, attempt.epoch, Some(&RpcError::Overloaded));
         attempt.record_response(3, attempt.epoch, None);
         assert_eq!(attempt.get_progress(), Complete);
+    }
+
+    #[test]
+    fn an_ended_attempt_sends_no_request_that_has_become_due() {
+        let members = (0..4).map(NodeId).collect();
+        let group = StorageGroup::new(RedundancyScheme::MIRRORED_REPLICATED, Epoch(1), members);
+        let get_health = |node| if node == NodeId(3) { Health::Silent } else { Health::Healthy };
+        let mut attempt = Attempt::new(&group, get_health);
+        assert_eq!(take_due_slots(&mut attempt), [0, 1, 2]);
+        (0..2).for_each(|slot| attempt.record_response(slot, attempt.epoch, None));
+        assert_eq!(attempt.get_progress(), Pending);
+        assert_eq!(attempt.find_member_of_complete_mirror(), Some(NodeId(1)));
+        attempt.resume_deferred_requests();
+        attempt.fail_open_requests();
+        assert_eq!((attempt.get_progress(), take_due_slots(&mut attempt)), (Failed, vec![]));
     }
 
     #[test]
