@@ -1,6 +1,6 @@
 //! Decides when mirrored groups stop and resume counting a site. It performs no I/O.
 //!
-//! The root leader probes some storage nodes of each site that holds mirrors. A site is excluded once
+//! Each replica of the root group probes some storage nodes of each site that holds mirrors. A site is excluded once
 //! none of them serves uploads although another site does, so a slow link or a leader that is cut off
 //! from both excludes nothing. The root group must then log the decision.
 
@@ -41,7 +41,7 @@ struct SiteHealth {
     idle_time: Option<Duration>,
     /// The part of the idle time in which another site has answered.
     silent_time: Duration,
-    /// For how long most of the active nodes have been serving.
+    /// For how long most of the active nodes have been serving, together with another site.
     stable_time: Duration,
 }
 
@@ -78,8 +78,10 @@ impl SiteMonitor {
         let is_answering =
             |site: &SiteHealth| site.idle_time.is_some_and(|time| time <= MAX_REFERENCE_IDLE_TIME);
         let answering_count = self.sites.values().filter(|site| is_answering(site)).count();
+        let member_site_count = self.sites.values().filter(|site| !site.nodes.is_empty()).count();
         for site in self.sites.values_mut() {
-            if answering_count > usize::from(is_answering(site)) {
+            let does_other_answer = answering_count > usize::from(is_answering(site));
+            if does_other_answer {
                 site.silent_time += SITE_TICK;
             }
             site.idle_time = site.idle_time.map(|time| time + SITE_TICK);
@@ -89,7 +91,9 @@ impl SiteMonitor {
             let nodes = site.nodes.iter().filter(|node| is_active_storage_node(&map.nodes[node]));
             let serving_count =
                 nodes.clone().filter(|node| site.serving_nodes.contains(node)).count();
-            let is_stable = 2 * serving_count > nodes.count();
+            // A replica that reaches only the excluded site is on the wrong side of a partition.
+            let is_stable =
+                2 * serving_count > nodes.count() && (does_other_answer || member_site_count == 1);
             site.stable_time =
                 if is_stable { site.stable_time + SITE_TICK } else { Duration::ZERO };
         }
@@ -207,7 +211,9 @@ mod tests {
     fn the_only_complete_site_is_never_excluded() {
         let (mut map, monitor) = (create_sites(&[3, 3]), &mut SiteMonitor::default());
         run_ticks(monitor, &mut map, &["1"], 10);
-        assert_eq!(run_ticks(monitor, &mut map, &["0"], 100), [30]);
+        assert_eq!(run_ticks(monitor, &mut map, &["0"], 100), []);
+        assert_eq!(run_ticks(monitor, &mut map, &["0", "1"], 40), [30]);
+        assert_eq!(run_ticks(monitor, &mut map, &["0"], 100), []);
         assert_eq!(map.excluded_site, None);
         assert!(map.is_site_incomplete("0") && !map.is_site_incomplete("1"));
         let expected = map.clone();

@@ -183,7 +183,6 @@ impl RootService {
                 announce_leader(&service.context),
                 removals::drop_departed_nodes(&service.context, replica, term),
                 service.form_log_groups(),
-                site_probes::monitor_sites(&service.context, replica, term),
                 losses::verify_losses(&service.context, replica),
                 async {
                     // It fails only if the leadership ends.
@@ -202,7 +201,7 @@ impl RootService {
                 service.remove_abandoned_files()
             );
         });
-        tokio::join!(publish_maps, lead);
+        tokio::join!(publish_maps, lead, site_probes::monitor_sites(&service.context, replica));
     }
 
     /// Begins the epoch `epoch_id` with this node as the only voter, and returns its admin token.

@@ -1,4 +1,5 @@
-//! Runs the [`SiteMonitor`] on the root leader. A cluster without mirrored groups sends no probe.
+//! Runs the [`SiteMonitor`] on each replica of the root group. A cluster without mirrored groups sends no
+//! probe. Only the leader acts, but its successor then need not begin the timeout after its election.
 
 use std::time::Duration;
 
@@ -16,11 +17,7 @@ use super::machine::{RootCommand, RootMachine};
 /// Longer than the exclusion timeout, so that the late answers over a slow link count.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 
-pub(super) async fn monitor_sites(
-    context: &NodeContext,
-    replica: &Replica<RootMachine>,
-    term: u64,
-) {
+pub(super) async fn monitor_sites(context: &NodeContext, replica: &Replica<RootMachine>) {
     let (router, mut monitor) = (&context.cluster_router, SiteMonitor::default());
     let (mut maps, mut probes) = (router.subscribe_map(), FuturesUnordered::new());
     loop {
@@ -47,11 +44,13 @@ pub(super) async fn monitor_sites(
                 () = sleep_until(tick_time) => break,
             }
         }
-        let map = replica.read_state().membership.map.clone();
-        if let Some(command) = monitor.advance(&map) {
+        let map = router.get_map();
+        let leadership = replica.get_leadership();
+        if let Some(command) = monitor.advance(&map).filter(|_| leadership.is_leading) {
             tracing::warn!(?command, "changing the counted sites");
             // The next tick repeats a command that fails.
-            let _ = replica.execute_in_term(term, RootCommand::Storage(vec![command])).await;
+            let _ =
+                replica.execute_in_term(leadership.term, RootCommand::Storage(vec![command])).await;
         }
     }
 }

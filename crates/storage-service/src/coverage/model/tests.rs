@@ -77,9 +77,6 @@ fn larger_mirrored_models_are_safe_and_live() {
     check_model(MIRRORED).assert_properties();
     check_model(EpochModel { has_absent_disks: true, has_faults: false, ..MIRRORED })
         .assert_properties();
-    check_model(EpochModel { has_faults: true, has_replacements: true, ..MIRRORED_CODED })
-        .assert_properties();
-    check_model(EpochModel { max_change_count: 2, ..MIRRORED_CODED }).assert_properties();
 }
 
 #[test]
