@@ -73,6 +73,7 @@ Each entry has a problem, the options with their numbers, and the choice.
 - [Sealing](decisions/sealing.md)
 - [Deterministic simulation](decisions/simulation.md)
 - [The latency of one write](decisions/single-write-latency.md)
+- [Surviving the loss of a site](decisions/sites.md)
 - [Small writes](decisions/small-writes.md)
 - [Preallocated snapshots](decisions/snapshot-space.md)
 - [Stalls when a node fails or returns](decisions/stalls.md)

@@ -1,0 +1,69 @@
+# Surviving the loss of a site
+
+## Problem
+
+With one failure domain for each hall, both acknowledgements of a write could come from one hall. When the other lagged by 300 ms, the loss of the first left 32 of
+1,631 acknowledged writes unreadable. Coding was off, because it needs six domains.
+
+## The rule
+
+An epoch tolerates the loss of any one member, and of either mirror if it counts two. A quorum stays decodable after each tolerated loss. Coverage (I8) is the dual: the
+members that are silent or may have lost data must lie within one tolerated loss. For 3 copies and 4+2 this gives the old numbers, so a cluster without sites is unchanged.
+
+The rule reads only the epoch, never the sites of nodes. A first design looked them up, but a site is configuration: a restart with another one would have changed what an old
+epoch had required. Placement makes each site a tolerated loss instead, and clients skip the groups where that is false.
+
+## Layouts
+
+Bytes per written byte, for writes of 1 to 215 KB from clients in one hall (`scripts/measure_sites.py traffic`). They include the small pieces, which are copies.
+
+| Layout | Stored | Between the halls | After a hall's loss, it tolerates | |
+|---|---|---|---|---|
+| 4+2 over both halls, no sites | 1.63 | 1.0 to 1.2 | Nothing: data is unreadable | |
+| 2 copies in each | 4.00 | 2.08 | 1 node | Small pieces, and halls of two nodes |
+| 2+1 in each | 3.09 | 1.64 | 1 node | Halls of 3 to 5 domains |
+| 4+2 in each | 3.15 | 1.69 | 2 nodes | Halls of 6 or more |
+| Three sites, 3 copies | 3.00 | 1.11 on each link | 1 node | Needs no exclusion |
+
+Computed, not built:
+
+- One 4+8 code over both halls also stores 3.0, and tolerates more node losses. But one hall would hold only parity, and decode every read.
+- 4+5 over three sites stores 2.25. Two thirds of each read would cross sites.
+- 4+2 over three sites needs all six acknowledgements, and has no redundancy after a site's loss. Existing groups are spread like that, and take no new pieces.
+- Sending one copy to the other hall and coding it there would cut the traffic to 1.0. It adds a hop to each write, and a forwarding path to the storage nodes.
+
+Reading 64 MiB moved 0.1 to 2.7 MB between the halls, against 14 to 18 MB without sites.
+
+## Latency and outage
+
+One machine with 32 cores, one network namespace per site, five log nodes, 2 threads per node, data on tmpfs, `--retention=2s --history-size=0`, three runs each.
+
+At 1,000 writes/s, with all links through a relay that adds no delay or a round trip of 2 ms:
+
+| Layout | p50 ms | with 2 ms | p99 ms | with 2 ms |
+|---|---|---|---|---|
+| 2+1 in each | 2.3 to 2.6 | 6.9 to 7.6 | 5.1, 5.4, 5.7 | 11.0, 12.1, 25.2 |
+| 4+2 in each | 2.4 to 2.8 | 7.7 to 8.4 | 7.4, 12.0, 28.4 | 13.6, 15.7, 16.7 |
+
+The median rises by about 2.5 round trips: the upload, the way to a leader in either hall, and its replication. The target for p99 was three round trips, 6 ms. The medians of
+the runs rose by 6.7 and 3.7 ms, so it is borderline, and the relay, which is written in Python, is too noisy to decide it.
+
+The hall of the root leader was cut off at 70% of the peak rate (9,600 to 14,000 writes/s, 4+2 in each). The longest write took 1.44, 1.52 and 2.19 s; the host withheld
+38 s of CPU time during the last of these. No call failed, and the recorded histories were valid. Around the hall's return, the longest write took 0.3 to 0.85 s.
+
+## Excluding a hall
+
+Heartbeats come every 500 ms, and pause while nodes look for a new leader, so they cannot decide within 2 s without false exclusions. The root group probes three storage
+nodes per hall every 100 ms instead. Silence counts only while the other hall answers.
+
+At first only the leader probed, and the figures above are from that version. The timeout of 0.8 s then began after the election: one of 96 simulations stopped writes for 2.6 s,
+with a slow election that the third site won. Now every replica probes, so a new leader decides at once. A replica that reaches only the excluded hall readmits nothing.
+
+A returning hall is needed for new writes before it has copied its backlog. The other order need not converge, because repair is slower than writes can be.
+
+## What failed
+
+- The simulator found a panic in the client: an attempt that ended because of an exclusion still sent a request that had become due in the same tick.
+- The model covers two changes with faults for mirrored copies (17 million states), and one exclusion for 2+1. Faults with mirrored codes did not finish in ten minutes, so
+  only the simulator covers them.
+- Mirrored groups have no subsets, so a client connects to up to 56 storage nodes.
