@@ -147,7 +147,7 @@ class Cluster:
             keys = f"name=node-{index},role={role},data={self.directory}/data-{index}"
             keys += "" if arguments.layout == "no-sites" else f",site={site}"
             command += ["--node", f"{get_address(site)}:{7400 + index},{keys}"]
-        subprocess.run(command, check=True, capture_output=True)
+        subprocess.run(list(map(str, command)), check=True, capture_output=True)
         config = (self.directory / "client.toml").read_text()
         for site in SITES:
             (self.directory / f"{site}.toml").write_text(f'site = "{site}"\n{config}')
@@ -212,7 +212,7 @@ def measure_outage(cluster: Cluster, bench_options: str, seconds: float) -> dict
     histories.append(cluster.directory / "isolation.jsonl")
     with histories[-1].open("w") as output:
         command = [faults, "record-isolation", "--clock=0", f"--duration={seconds}s"]
-        subprocess.run(command, stdout=output, check=True)
+        subprocess.run(list(map(str, command)), stdout=output, check=True)
     set_site_blocked(lost_site, is_blocked=False)
     recovery_seconds = wait_until(lambda: cluster.get_status()["health"] == "healthy")
     report = json.loads(bench.communicate()[0])
