@@ -20,3 +20,8 @@ and the storage machines 15 to 24% on average. The run took 40 core-hours.
 - **The fill sent about 315 GB for 225,** against 336 before; that is the total less an estimate for the load. A client could hedge two of its three pieces, because
   it had no latency to compare with. It now waits 4 s for its first one, but these uploads took longer still.
 - **Every 30 s the median doubled,** when all clients fetched the map at once and connected to other groups. The interval is now random.
+
+## Second run
+
+**Questions.** Are disk, memory and read latency flat over 20 minutes, and what do a power loss and a cut-off leader cost? What is the highest verified rate, and how
+long do 48,000 clients take to start? Do huge pages stall a node whose memory is full of page cache? The cluster is the same.
