@@ -246,6 +246,9 @@ impl<R: Request> GroupCall<'_, R> {
     fn record_success(&self, route: &Route, first_recipient: Option<NodeId>) {
         self.router.set_presumed_leader(self.group, route.node);
         self.router.with_retry_gate(self.group, RetryGate::record_success);
+        if let Some(relay) = &self.relay {
+            relay.record_success(self.router, route.start_time.elapsed());
+        }
         let latency = self.start_time.elapsed();
         let is_first_attempt =
             first_recipient == Some(route.node) && !route.is_detour && !self.was_interrupted;
@@ -313,6 +316,15 @@ impl<R: Request> GroupCall<'_, R> {
         }
     }
 
+    /// Follows the success of another call.
+    fn resume_call(&mut self) {
+        let leader = self.router.get_presumed_leader(self.group);
+        if !leader.is_some_and(|leader| self.has_open_request(leader)) {
+            self.was_resumed = true;
+            self.repeat_request(true);
+        }
+    }
+
     fn repeat_request(&mut self, is_leader_known: bool) {
         (self.may_redirect, self.may_watch) = (true, true);
         let has_left_relay = self.change_failed_route();
@@ -367,8 +379,9 @@ impl<R: Request> GroupCall<'_, R> {
     }
 
     fn compute_delay(&self) -> Duration {
-        let probe_delay =
-            self.relay.as_ref().map_or(self.min_probe_delay, |relay| relay.probe_delay);
+        let probe_delay = self.relay.as_ref().map_or(self.min_probe_delay, |relay| {
+            relay.get_probe_delay(self.router).min(MAX_PROBE_DELAY)
+        });
         // A member that holds a watch may be cut off, so it does not delay the first round.
         let is_first_round = || self.expiry_count + 1 < self.count_members();
         let delay = self.compute_backoff();
@@ -384,7 +397,10 @@ impl<R: Request> GroupCall<'_, R> {
         let members = map.raft_groups.get(&self.group).map_or(&[][..], Vec::as_slice);
         // A node that cannot reach the root leader must learn from others that it counts as down.
         let is_node = !self.router.pool().is_client();
-        let may_be_outdated = (is_node || !self.is_leader_confirmed)
+        let has_probed = self.expiry_count > 1;
+        let is_leader_slow = self.is_leader_confirmed
+            || matches!(self.known_leader, KnownLeader::Node(node) if self.has_open_request(node));
+        let may_be_outdated = (is_node || (has_probed && !is_leader_slow))
             && self.start_time.elapsed() >= MAP_REFRESH_DELAY;
         self.is_leader_confirmed = false;
         if members.is_empty() || may_be_outdated {
@@ -500,8 +516,7 @@ impl<R: Request> GroupCall<'_, R> {
         let (index, answer) = poll_fn(|context| {
             if self.resumption.take_if(|receiver| receiver.poll_unpin(context).is_ready()).is_some()
             {
-                self.was_resumed = true;
-                self.repeat_request(true);
+                self.resume_call();
             }
             poll_first_ready(self.attempts.iter_mut().enumerate(), context)
         })

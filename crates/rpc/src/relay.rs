@@ -43,8 +43,8 @@ const MAX_OPEN_BATCH_COUNT: usize = 2;
 /// An unanswered batch delays later requests for at most this long.
 const MAX_BATCH_DELAY: Duration = Duration::from_millis(20);
 const MAX_QUEUED_REQUEST_COUNT: usize = 4096;
-/// Exceeds the time for which a client waits for a relayed attempt.
-const FORWARD_TIMEOUT: Duration = Duration::from_secs(5);
+/// A client repeats an attempt that ends after this time, although a slow leader may still have it.
+const FORWARD_TIMEOUT: Duration = Duration::from_secs(30);
 /// The limit for unanswered requests outside batches. They count toward the recipient's limit for
 /// this node's connection, most of which must remain for the node's own requests.
 const MAX_SINGLE_REQUEST_COUNT: usize = 16_384;

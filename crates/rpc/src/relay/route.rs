@@ -2,7 +2,8 @@
 //!
 //! All clients derive the same relays of a group from the cluster map, and each keeps to one of
 //! them. A relay is only an optimization: a client leaves one that fails or stays silent, and a
-//! call that has left several continues directly.
+//! call that has left several continues directly. Leaving costs a handshake and a duplicate of each
+//! open request, which would sustain an overload, so a relay that is merely slow is kept.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -21,28 +22,41 @@ use crate::{ClusterRouter, PoolOptions};
 const RELAYS_PER_GROUP: usize = 32;
 /// The delay after which another member is asked through the same relay.
 const PROBE_DELAY: Duration = Duration::from_millis(50);
+/// That delay is at least this multiple of the average latency through relays.
+const LATENCY_FACTOR: u32 = 3;
+/// A longer latency counts as this one.
+const MAX_LATENCY_SAMPLE: Duration = Duration::from_millis(250);
 /// The same delay for a relay that needs a handshake first, perhaps with thousands of clients.
 /// It applies only if every other relay would need one too.
 const CONNECTING_PROBE_DELAY: Duration = Duration::from_millis(500);
 /// A relay has failed if it passes on no answer from two members.
 const MAX_SILENT_PROBE_COUNT: u32 = 2;
-/// The same limit for a later relay that needs a handshake. Its probes stay frequent, because the
-/// leader may have changed.
-const MAX_SUBSTITUTE_SILENT_PROBE_COUNT: u32 = 10;
-/// A relay that answers may still be unable to reach the leader.
+/// The same limit for a relay that answers keepalives, and for a later one that needs a handshake.
+/// Its probes stay frequent, because the leader may have changed.
+const EXTENDED_SILENT_PROBE_COUNT: u32 = 10;
+/// A relay that answers may still be unable to reach the leader, unless a call has succeeded.
 const MAX_DURATION_PER_RELAY: Duration = Duration::from_secs(3);
 const MAX_RELAYS_PER_CALL: u32 = 4;
 
-/// The address of the relay that a client uses for each group.
-pub(crate) type ChosenRelays = RwLock<FxHashMap<GroupId, Arc<str>>>;
+pub(crate) type ChosenRelays = RwLock<FxHashMap<GroupId, ChosenRelay>>;
+
+/// The relay that a client uses for a group.
+#[derive(Default)]
+pub(crate) struct ChosenRelay {
+    address: Arc<str>,
+    success_time: Option<Instant>,
+    /// A moving average, which includes the earlier relays.
+    latency: Duration,
+}
 
 pub(crate) struct RelayRoute {
     pub(crate) address: Arc<str>,
-    pub(crate) probe_delay: Duration,
+    probe_delay: Duration,
     group: GroupId,
     /// The time at which the call continues directly.
     end_time: Instant,
-    selection_time: Instant,
+    /// When the relay was selected, or another call last succeeded through it.
+    progress_time: Instant,
     tried_relay_count: u32,
     silent_probe_count: u32,
     max_silent_probe_count: u32,
@@ -73,11 +87,25 @@ impl RelayRoute {
             probe_delay,
             group,
             end_time: now + (deadline - now) / 2,
-            selection_time: now,
+            progress_time: now,
             tried_relay_count: 1,
             silent_probe_count: 0,
             max_silent_probe_count: MAX_SILENT_PROBE_COUNT,
         })
+    }
+
+    pub(crate) fn get_probe_delay(&self, router: &ClusterRouter) -> Duration {
+        let latency = router.chosen_relays().read().get(&self.group).map(|relay| relay.latency);
+        self.probe_delay.max(latency.unwrap_or_default() * LATENCY_FACTOR)
+    }
+
+    pub(crate) fn record_success(&self, router: &ClusterRouter, latency: Duration) {
+        if let Some(relay) = router.chosen_relays().write().get_mut(&self.group) {
+            relay.latency = (relay.latency * 3 + latency.min(MAX_LATENCY_SAMPLE)) / 4;
+            if relay.address == self.address {
+                relay.success_time = Some(Instant::now());
+            }
+        }
     }
 
     /// Once the relay has answered, only the leader is in doubt, so probes can be less frequent.
@@ -87,10 +115,23 @@ impl RelayRoute {
 
     /// Counts one wait that ended without an answer, and returns whether to keep the route.
     pub(crate) fn record_wait(&mut self, router: &ClusterRouter, is_answer_due: bool) -> bool {
-        self.silent_probe_count += u32::from(is_answer_due);
-        self.silent_probe_count < self.max_silent_probe_count
-            && router.pool().get_failure(&self.address).is_none()
-            && Instant::now() < self.end_time.min(self.selection_time + MAX_DURATION_PER_RELAY)
+        let success_time = (router.chosen_relays().read().get(&self.group))
+            .and_then(|relay| relay.success_time.filter(|_| relay.address == self.address));
+        if let Some(time) = success_time.filter(|&time| time > self.progress_time) {
+            (self.progress_time, self.silent_probe_count) = (time, 0);
+        }
+        let pool = router.pool();
+        let max_count = match pool.is_responsive(&self.address) {
+            true => EXTENDED_SILENT_PROBE_COUNT,
+            false => self.max_silent_probe_count,
+        };
+        if is_answer_due {
+            self.silent_probe_count += 1;
+            pool.send_keepalive(&self.address);
+        }
+        self.silent_probe_count < max_count
+            && pool.get_failure(&self.address).is_none()
+            && Instant::now() < self.end_time.min(self.progress_time + MAX_DURATION_PER_RELAY)
     }
 
     /// Later calls use the next relay even if this one continues directly.
@@ -100,14 +141,14 @@ impl RelayRoute {
         let address = get_or_choose_relay(router, self.group, Some(&self.address))?;
         let (probe_delay, max_silent_probe_count) = match router.pool().is_responsive(&address) {
             true => (PROBE_DELAY, MAX_SILENT_PROBE_COUNT),
-            false => (2 * PROBE_DELAY, MAX_SUBSTITUTE_SILENT_PROBE_COUNT),
+            false => (2 * PROBE_DELAY, EXTENDED_SILENT_PROBE_COUNT),
         };
         let now = Instant::now();
         (now < self.end_time && self.tried_relay_count < MAX_RELAYS_PER_CALL).then(|| Self {
             address,
             probe_delay,
             max_silent_probe_count,
-            selection_time: now,
+            progress_time: now,
             tried_relay_count: self.tried_relay_count + 1,
             silent_probe_count: 0,
             ..self
@@ -123,8 +164,10 @@ fn get_or_choose_relay(
     rejected_address: Option<&Arc<str>>,
 ) -> Option<Arc<str>> {
     let is_acceptable = |address: &&Arc<str>| Some(*address) != rejected_address;
-    if let Some(address) = router.chosen_relays().read().get(&group).filter(is_acceptable) {
-        return Some(address.clone());
+    if let Some(relay) = router.chosen_relays().read().get(&group)
+        && is_acceptable(&&relay.address)
+    {
+        return Some(relay.address.clone());
     }
     let relays = list_relays(router, group);
     let mut addresses: Vec<_> = relays.iter().filter(is_acceptable).collect();
@@ -133,7 +176,9 @@ fn get_or_choose_relay(
         addresses.retain(is_responsive);
     }
     let address = Arc::clone(addresses.get(router.choose_index(addresses.len()))?);
-    router.chosen_relays().write().insert(group, address.clone());
+    let mut chosen_relays = router.chosen_relays().write();
+    let relay = chosen_relays.entry(group).or_default();
+    (relay.address, relay.success_time) = (address.clone(), None);
     Some(address)
 }
 

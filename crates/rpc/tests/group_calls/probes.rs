@@ -345,3 +345,19 @@ fn a_relay_merges_the_watches_of_its_calls() {
         assert_eq!(cluster.group.lock().watch_count, MEMBER_COUNT);
     });
 }
+
+#[test]
+fn a_growing_backlog_at_the_leader_causes_no_duplicate_and_no_change_of_relay() {
+    const CALL_COUNT: u32 = 60;
+    run_cluster(MIN_RELAY_NODE_COUNT, async |cluster| {
+        let relays = cluster.list_connected_nodes();
+        let calls = (0..CALL_COUNT).map(async |index| {
+            sleep(Duration::from_millis(500) * index).await;
+            cluster.group.lock().response_delay = Duration::from_millis(200) * index;
+            cluster.measure_call().await
+        });
+        futures::future::join_all(calls).await;
+        assert_eq!(cluster.group.lock().leader_requests.len() as u32, 1 + CALL_COUNT);
+        assert_eq!(cluster.list_connected_nodes(), relays);
+    });
+}
