@@ -34,6 +34,9 @@ fn a_directory_tag_is_read_compared_cloned_and_restored() {
     assert_eq!(cli.read_json("diff /run@step-1"), expected);
 
     cli.assert_failure("rm -r /run", 1, "remove its tags first");
+    assert_eq!(cli.run("ls /run"), "moved\ntiles/");
+    cli.run("rm -r /run/tiles");
+    cli.run("rm /run/moved");
     assert_eq!(cli.run("ls /run"), "");
     assert_eq!(cli.run("ls /run@step-1/tiles"), "0\n1");
     assert_eq!(cli.run("read /run@step-1/tiles/0"), "first");
