@@ -46,5 +46,5 @@ class Tree:
         self.client._clone_tree(self.path, target_path)
 
     def restore(self, fence: bool = False) -> None:
-        """Make the live directory equal to this tree, and remove its other entries."""
+        """Make the live directory equal to this tree. Its other files go to the trash."""
         self.client._restore_tree(self.path, fence)

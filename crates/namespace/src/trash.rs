@@ -172,6 +172,7 @@ impl Namespace {
         if context.is_legacy() || policy.retention.is_zero() {
             return;
         }
+        policy.all_files |= context.trashes_untagged_file;
         policy.all_files &= !is_temporary_name(&entry.name);
         let parents = self.tree.iter_directories(entry.directory);
         let parents = parents.map(|id| self.tree.get_existing_inode(id));

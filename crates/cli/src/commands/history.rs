@@ -130,7 +130,7 @@ impl CloneCommand {
 
 #[derive(Args)]
 pub struct RestoreCommand {
-    /// Version whose content the new version gets, or a directory tag; entries that it lacks are removed
+    /// Version whose content the new version gets, or a directory tag; files that it lacks go to the trash
     #[arg(value_name = "PATH@SELECTOR")]
     path: String,
     /// Make writes fail through every handle that was opened before the restore

@@ -25,8 +25,8 @@ impl TaggedTree {
     }
 
     /// Makes the live entries at the path of the top equal to this tree, and removes all others there.
-    /// A file that still has its path gets a new version, like [`crate::File::restore`], and any other
-    /// is cloned. No data is copied.
+    /// The trash keeps the removed files, also those without a tag. A file that still has its path gets
+    /// a new version, like [`crate::File::restore`], and any other is cloned. No data is copied.
     ///
     /// It is not atomic: a failure after the first change gives `OutcomeUnknown`. It can be repeated.
     pub async fn restore(&self, fence: bool) -> Result<()> {
@@ -154,7 +154,8 @@ impl<'a> TreeCopy<'a> {
 
     async fn remove_entry(&self, path: &str) -> Result<()> {
         let change = NamespaceChange::Remove { location: self.locate_path(path)? };
-        ignore_absence(self.send_change(change, Default::default()).await).map(drop)
+        let options = ChangeOptions { trashes_untagged_file: true, ..Default::default() };
+        ignore_absence(self.send_change(change, options).await).map(drop)
     }
 
     async fn create_entry(&self, path: &str) -> Result<()> {

@@ -26,11 +26,13 @@ pub(crate) struct ChangeContext {
     pub author: Option<CacheId>,
     /// The owner of every new inode, if the token has a UID.
     pub creator: Option<Owner>,
+    pub trashes_untagged_file: bool,
 }
 
 impl ChangeContext {
     pub fn with_options(self, options: &ChangeOptions) -> Self {
-        Self { author: options.author, creator: find_creator(options), ..self }
+        let ChangeOptions { author, trashes_untagged_file, .. } = *options;
+        Self { author, creator: find_creator(options), trashes_untagged_file, ..self }
     }
 
     /// Returns whether the command was logged by format 1 to 3, which had no inode table.
@@ -47,6 +49,7 @@ impl DirectoryTree {
             revision: self.revision,
             author: None,
             creator: None,
+            trashes_untagged_file: false,
         };
         ChangeContext { revision: self.revision + u64::from(!context.is_legacy()), ..context }
     }

@@ -201,6 +201,9 @@ pub struct ChangeOptions {
     /// Holds the file that the change creates, so that no removal can precede the hold.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub creation_hold: Option<CreationHold>,
+    /// Applies [`TrashPolicy::all_files`] to the file that the change removes.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub trashes_untagged_file: bool,
 }
 
 /// It ends with the first [`super::HoldFiles`] of `holder` that has a later revision, and lacks

@@ -239,6 +239,7 @@ fn a_clone_and_a_restore_equal_the_tag_and_a_diff_lists_the_changes() {
         sleep(Duration::from_secs(30)).await;
         assert_eq!(describe_tree(client, "/run").await, expected);
         assert_eq!(describe_tree(client, "/copies/run").await, expected);
+        client.empty_trash("/run").await.unwrap();
     });
 }
 
