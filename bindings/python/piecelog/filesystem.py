@@ -305,7 +305,7 @@ class PiecelogFileSystem(BulkOperations):
         try:
             return self.client.pin(path)
         except piecelog.VersionNotFoundError as error:
-            # Zarr would take each file of a directory tag that has ended for an empty chunk.
+            # Zarr would take each file of an unknown directory tag for an empty chunk.
             if "@" not in posixpath.basename(path):
                 raise
             raise SelectorNotFoundError(f"{path!r}: {error}") from error
@@ -367,9 +367,15 @@ class PiecelogFileSystem(BulkOperations):
         return _describe_other(path, kind)
 
     def _find_info(self, path: str) -> dict[str, Any] | None:
-        with suppress(FileNotFoundError, piecelog.VersionExpiredError):
+        try:
             return self.info(path)
-        return None
+        except FileNotFoundError:
+            return None
+        except piecelog.VersionExpiredError:
+            # Zarr would take each file of a directory tag that has ended for an empty chunk.
+            if "@" not in posixpath.basename(path):
+                raise
+            return None
 
     def _find_type(self, path: str) -> str | None:
         return (self._find_info(path) or {}).get("type")

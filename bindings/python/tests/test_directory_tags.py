@@ -91,5 +91,7 @@ def test_a_mapping_does_not_take_the_end_of_its_tag_for_a_missing_key(client, fs
     assert all(mapping["tile-0"] == b"0001" and mapping.get("x") is None for mapping in mappings)
     client.remove_directory_tag(directory, "step-1")
     for mapping in mappings:
-        with pytest.raises((piecelog.VersionNotFoundError, piecelog.VersionExpiredError)):
+        with pytest.raises(piecelog.VersionExpiredError):
             mapping.get("tile-0")
+        with pytest.raises(piecelog.VersionExpiredError):
+            mapping.__contains__("tile-0")

@@ -137,9 +137,8 @@ impl Client {
             }
             result => return result,
         };
-        let (key, version) =
-            Box::pin(self.find_tagged_path(path)).await?.ok_or(error)?.get_file_version()?;
-        Box::pin(operation(key, VersionSelector::Number(version))).await
+        let tree = Box::pin(self.find_tagged_path(path)).await?.ok_or(error)?;
+        Box::pin(tree.run_on_version(operation)).await
     }
 
     /// Parses `path`. One with a final slash names no file, so it gives the error of its lookup.

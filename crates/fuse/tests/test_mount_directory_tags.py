@@ -82,3 +82,29 @@ def test_an_open_directory_holds_one_resolution_of_a_pattern(path, client, direc
             read_file()
     finally:
         os.close(descriptor)
+
+
+def test_a_path_through_an_ended_tag_is_stale_and_not_absent(path, client, directory):
+    """Zarr would return the fill value for an absent chunk."""
+    path.write_bytes(b"data")
+    client.add_directory_tag(directory, "step-1")
+    assert Path(f"{path.parent}@step-1/grid").read_bytes() == b"data"
+    client.remove_directory_tag(directory, "step-1")
+    for selector, expected_errno in [
+        ("step-1", errno.ESTALE),
+        ("step-*", errno.ESTALE),
+        ("step-2", errno.ENOENT),
+    ]:
+        with pytest.raises(OSError) as failure:
+            Path(f"{path.parent}@{selector}/grid").read_bytes()
+        assert failure.value.errno == expected_errno
+    client.add_directory_tag(directory, "step-1")
+    assert Path(f"{path.parent}@step-1/grid").read_bytes() == b"data"
+
+
+@pytest.mark.xfail(strict=True, raises=OSError, reason="ended versions have no directory")
+def test_a_name_may_end_with_the_tag_version_of_another_directory(path, client, directory):
+    path.with_name("job").mkdir()
+    version = client.add_directory_tag(directory, "step-1")
+    client.remove_directory_tag(directory, "step-1")
+    path.with_name(f"job@{version}").mkdir()

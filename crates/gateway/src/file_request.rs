@@ -4,7 +4,8 @@ use axum::extract::{FromRequestParts, Path, Query};
 use axum::http::request::Parts;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use piecelog_client::{
-    Client, File, FileId, FileKey, GroupId, Result, TaggedTree, VersionSelector, parse_selector,
+    Client, ErrorKind, File, FileId, FileKey, GroupId, Result, TaggedTree, VersionSelector,
+    parse_selector,
 };
 use piecelog_proto::gateway::VersionKey;
 use piecelog_proto::{ClusterId, format_error};
@@ -153,7 +154,7 @@ impl FileRequest {
         operation: impl Fn(FileKey) -> F,
     ) -> Result<T> {
         if let Some(tree) = &self.tree {
-            return operation(tree.get_file_version()?.0).await;
+            return tree.run_on_version(|key, _| operation(key)).await;
         }
         let Some(key) = self.key else {
             return client.run_on_confirmed_path(&self.path, reads_tags, operation).await;
@@ -166,6 +167,15 @@ impl FileRequest {
         if !is_known() {
             return Err(format_error!(NotFound, "log group {} does not exist", key.group));
         }
-        operation(key).await
+        match operation(key).await {
+            // A URL in a directory tag redirects to an immutable one, and the tag may have ended since.
+            Err(error) if error.kind == ErrorKind::NotFound => {
+                if let Some(tree) = client.find_tagged_path(&self.path).await? {
+                    tree.pin("").await?;
+                }
+                Err(error)
+            }
+            result => result,
+        }
     }
 }

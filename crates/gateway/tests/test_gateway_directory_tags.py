@@ -29,7 +29,8 @@ def test_a_tagged_file_is_served_after_its_removal(gateway, client, file, direct
     client.remove_directory_tag(directory, "step-1")
     for suffix, expected_status in [
         ("step-2/absent", 404),
-        ("step-1/grid", 404),
+        ("step-1/grid", 410),
+        ("step-3/grid", 404),
         (f"{version}/grid", 410),
         ("step-2", 400),
         ("step-2/grid?version=1", 400),

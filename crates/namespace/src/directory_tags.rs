@@ -5,6 +5,7 @@
 
 mod attempts;
 mod chunks;
+mod ended_names;
 mod queries;
 mod restricted;
 
@@ -22,6 +23,7 @@ pub use self::attempts::{Attempt, AttemptId, TagCommand};
 pub(crate) use self::chunks::ChunkId;
 use self::chunks::ChunkTable;
 pub use self::chunks::{Chunk, TreeCapture};
+use self::ended_names::EndedNames;
 pub use self::restricted::{ChunkIndex, ScopedTags};
 
 /// A clone takes constant time. A snapshot stores `trees` and `chunks` separately, in chunks.
@@ -45,6 +47,8 @@ pub struct DirectoryTags {
     last_chunk_id: ChunkId,
     last_version: Version,
     ended_versions: Arc<RangeInclusiveSet<u64>>,
+    #[serde(default)]
+    ended_names: EndedNames,
     /// Increases whenever an attempt ends.
     finished_attempt_count: u64,
     /// The time for which the group has had a leader, which only commands about tags advance.
@@ -124,6 +128,9 @@ impl DirectoryTags {
 
     fn remove_tree(&mut self, key: TreeKey) {
         let tree = self.take_tree(key);
+        if let Some(name) = tree.name {
+            self.ended_names.insert_name(key.directory, name);
+        }
         self.end_tree(key.version, tree.chunk_ids.iter());
     }
 

@@ -132,7 +132,8 @@ pub struct ListDirectoryTags {
 }
 
 /// Looks up an entry of a tree. While no tag of at least `min_version` is selected, it waits for up
-/// to `poll_timeout`, and then fails with `VersionNotFound`.
+/// to `poll_timeout`, and then fails with `VersionNotFound`. With a `poll_timeout` of 0, a selector in
+/// the path that only matches a removed or expired tag gives `VersionExpired`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct LookupTagged {
     pub location: Location,

@@ -7,7 +7,7 @@ use piecelog_proto::directory_tags::{
 };
 use piecelog_proto::log::{FileStatus, VersionSelector};
 use piecelog_proto::namespace::{EntryKey, Location};
-use piecelog_proto::{Error, FileKey, GroupId, InodeId, Result, Version, format_error};
+use piecelog_proto::{Error, ErrorKind, FileKey, GroupId, InodeId, Result, Version, format_error};
 
 use super::join_paths;
 use super::tags::require_tree;
@@ -100,8 +100,35 @@ impl TaggedTree {
 
     /// Pins the file `path`, which then stays readable even after the end of the tag.
     pub async fn pin(&self, path: &str) -> Result<Snapshot> {
-        let (key, version) = self.open_subtree(path).await?.get_file_version()?;
-        self.client.attach_file(key, 0).pin(VersionSelector::Number(version)).await
+        let pin =
+            |key, selector| async move { self.client.attach_file(key, 0).pin(selector).await };
+        self.open_subtree(path).await?.run_on_version(pin).await
+    }
+
+    /// Runs `operation` on the file at the top and the number of its tagged version.
+    ///
+    /// If that version is gone, because the tag has ended since or a recovery has lost it, the error is
+    /// `VersionExpired`. A reader would take `NotFound` for an entry that the tag lacks.
+    pub async fn run_on_version<T, F: Future<Output = Result<T>>>(
+        &self,
+        operation: impl FnOnce(FileKey, VersionSelector) -> F,
+    ) -> Result<T> {
+        let (key, version) = self.get_file_version()?;
+        let (file, selector) = (self.client.attach_file(key, 0), VersionSelector::Number(version));
+        let is_absence =
+            |error: &Error| matches!(error.kind, ErrorKind::NotFound | ErrorKind::VersionNotFound);
+        let error = match operation(key, selector.clone()).await {
+            Err(error) if is_absence(&error) => error,
+            result => return result,
+        };
+        Err(match Box::pin(file.pin(selector)).await {
+            // `operation` has needed the live file.
+            Ok(_) => error,
+            Err(failure) if is_absence(&failure) => {
+                format_error!(VersionExpired, "the directory tag no longer holds the file: {error}")
+            }
+            Err(failure) => failure,
+        })
     }
 
     /// Returns the file at the top, and its tagged version.

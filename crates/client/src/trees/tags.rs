@@ -15,6 +15,9 @@ use tokio::time::Instant;
 use crate::publication::{RESPONSE_ALLOWANCE, should_repeat_poll};
 use crate::{Client, MAX_TIMEOUT, TaggedTree, TreeDifference, classify_failed_change};
 
+/// A `poll_timeout` of 0 would end a wait at an earlier tag of the same name.
+const MIN_POLL_TIMEOUT: Duration = Duration::from_millis(1);
+
 impl Client {
     /// Records the entries below the directory `path` and the latest version of each file, and returns
     /// the version of the tag. It reflects every write and change acknowledged before the call.
@@ -170,7 +173,8 @@ impl Client {
         let mut request =
             LookupTagged { location, tree, min_version, poll_timeout: Duration::ZERO };
         loop {
-            request.poll_timeout = session.get_poll_timeout().min(end_time - Instant::now());
+            let poll_timeout = session.get_poll_timeout().min(end_time - Instant::now());
+            request.poll_timeout = poll_timeout.max(MIN_POLL_TIMEOUT);
             let deadline = (session.compute_deadline() + request.poll_timeout)
                 .min(end_time.max(Instant::now()) + RESPONSE_ALLOWANCE);
             let result = session.router.poll_group(GroupId::ROOT, &request, deadline).await;

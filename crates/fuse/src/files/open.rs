@@ -117,7 +117,11 @@ impl Files {
                 // The file may have been deleted before its hold, and the open may need no pin.
                 file.stat().await.map_err(convert_error)?;
             }
-            let version = PinnedVersion::open(&file, &selector, reported).await?;
+            let version = match PinnedVersion::open(&file, &selector, reported).await {
+                // The directory tag has ended since the lookup, or a recovery has lost the version.
+                Err(Errno::ENOENT) if node.tagged.is_some() => return Err(Errno::ESTALE),
+                version => version?,
+            };
             if let Some(Access::Snapshot(first)) = first_open.as_ref().map(|file| &file.access) {
                 require_shareable_node(first.get_status().version == version.get_status().version)?;
                 first.record_reopen();

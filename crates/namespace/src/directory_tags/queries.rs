@@ -45,7 +45,11 @@ impl Namespace {
                 else {
                     return Ok(None);
                 };
-                (tags.select_tree(directory, &selector, *min_version)?, directory, names)
+                let key = tags.select_tree(directory, &selector, *min_version);
+                if key.is_err() && request.poll_timeout.is_zero() {
+                    tags.check_ended_names(directory, &selector)?;
+                }
+                (key?, directory, names)
             }
             TreeSelection::Selector(selector) => {
                 let directory = self.get_directory_id(location)?;
@@ -162,6 +166,21 @@ impl DirectoryTags {
         };
         key.ok_or_else(|| {
             format_error!(VersionNotFound, "no tag of the directory matches {pattern:?}")
+        })
+    }
+
+    /// Fails with `VersionExpired` if `selector` matches the name of a tag that has ended.
+    fn check_ended_names(&self, directory: InodeId, selector: &VersionSelector) -> Result<()> {
+        let pattern = match selector {
+            VersionSelector::Number(_) => return Ok(()),
+            VersionSelector::Latest => "*",
+            VersionSelector::Tag(pattern) => pattern,
+        };
+        self.ended_names.find_name(directory, pattern).map_or(Ok(()), |name| {
+            Err(format_error!(
+                VersionExpired,
+                "the directory tag {name:?} has been removed or has expired"
+            ))
         })
     }
 

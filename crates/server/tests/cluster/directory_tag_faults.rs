@@ -279,3 +279,56 @@ fn a_recovery_keeps_earlier_tags_and_leaks_no_lost_or_removed_one() {
         });
     }
 }
+
+/// Returns the errors of the reads of a tag that the root group has kept, while a recovery has rebuilt
+/// a log group from a replica that missed it.
+fn read_tag_after_missed_holds() -> Vec<ErrorKind> {
+    let mut errors = Vec::new();
+    run_tag_scenario(1, 7, async |cluster, client| {
+        for index in 0..FILE_COUNT {
+            write_text(client, &format!("/run/{index}"), "data").await;
+        }
+        sleep(Duration::from_secs(5)).await;
+        let map = cluster.get_map();
+        let root_hosts = &map.raft_groups[&piecelog_proto::GroupId::ROOT];
+        let has_root_majority = |hosts: &&Vec<_>| {
+            hosts[..2].iter().filter(|host| root_hosts.contains(host)).count() < 2
+        };
+        let hosts = map.raft_groups.values().find(has_root_majority).unwrap();
+        let [first, second, survivor] = [0, 1, 2]
+            .map(|rank| (0..7).find(|&index| cluster.get_node_id(index) == hosts[rank]).unwrap());
+        let lost_nodes = list_node_ids(cluster, &[first, second]);
+        cluster.cut_power(survivor);
+        client.add_directory_tag("/run", create_tag("missed")).await.unwrap();
+        sleep(Duration::from_secs(3)).await;
+        [first, second].into_iter().for_each(|index| cluster.wipe_node(index));
+        cluster.start_nodes([survivor]).await;
+        sleep(Duration::from_secs(30)).await;
+        cluster.recover_groups(&cluster.connect_client().await, &lost_nodes).await;
+        cluster.wait_for_map(|map| map.nodes.len() == 5).await;
+        let client = cluster.connect_client().await;
+        for index in 0..FILE_COUNT {
+            client.remove(&format!("/run/{index}")).await.unwrap();
+        }
+        sleep(Duration::from_secs(5)).await;
+        for index in 0..FILE_COUNT {
+            let result = read_path(&client, &format!("/run@missed/{index}")).await;
+            errors.extend(result.map(|text| assert_eq!(text, "data")).err());
+        }
+    });
+    errors
+}
+
+#[test]
+fn a_file_that_a_recovery_has_taken_from_a_tag_gives_version_expired() {
+    let errors = read_tag_after_missed_holds();
+    assert!(errors.iter().all(|&kind| kind == ErrorKind::VersionExpired), "{errors:?}");
+}
+
+/// Known issue: nothing repeats the holds that the survivor has missed.
+#[test]
+#[should_panic(expected = "files of the tag are unreadable")]
+fn a_recovery_keeps_the_files_of_a_tag_that_its_survivor_missed() {
+    let errors = read_tag_after_missed_holds();
+    assert!(errors.is_empty(), "{} files of the tag are unreadable", errors.len());
+}

@@ -58,6 +58,7 @@ mod stale_model;
 mod stale_tags;
 mod status;
 mod tag_bursts;
+mod tagged_removals;
 mod trash;
 mod tree_removals;
 mod unavailable_group;
