@@ -48,3 +48,21 @@ from given versions would remove the two costs: the live files step back for a l
   since its start, and lists again.
 - `rustix::fs::flistxattr` returns 0 for an empty buffer, unlike the system call, so the first version copied no extended attribute.
 - Two SeaweedFS servers on different loopback addresses joined each other, because they share Unix sockets that are named after their ports.
+
+## Speed
+
+`scripts/measure_sync` with one file of 1.5 GiB, on 32 idle cores with all data in tmpfs. The rates of three runs are in MB/s.
+The target was 80% of `put` and `get`, which the default settings miss.
+
+| Command | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| `put` | 536 | 1,048 | 1,040 |
+| Directory to store | 466 | 625 | 765 |
+| The same with `--no-verify` | 466 | 878 | 1,010 |
+| `get` | 363 | 2,003 | 2,145 |
+| Store to directory | 968 | 1,199 | 1,555 |
+| The same if the version is tagged | 240 | 269 | 889 |
+| Store to store | 528 | 733 | 702 |
+
+10,000 files of 4 KiB took 3.2 to 3.8 s. With `--follow`, a directory tag after a write of 16 MiB reached the second cluster in 0.4 to 0.5 s,
+and in 1.6 to 2.7 s if the directory had 10,000 files.
