@@ -154,14 +154,19 @@ fn tags_are_whole_while_a_tree_is_removed_restored_and_purged_and_root_leaders_f
                     let paths =
                         Vec::from_iter((0..FILE_COUNT).map(|index| format!("{tiles}/{index}")));
                     join_all(paths.iter().map(|path| write_text(client, path, path))).await;
+                    // Either operation may start first, by up to 256 ms.
+                    let offset = (worker * 4 + step) as i64 - 16;
+                    let [tag_delay, removal_delay] = [offset, -offset]
+                        .map(|offset| Duration::from_millis(offset.max(0).pow(2) as u64));
                     let remove_tiles = async {
+                        sleep(removal_delay).await;
                         client.remove_tree(&tiles).await.unwrap();
                         client.restore_from_trash(&tiles, None, None).await.unwrap();
                         client.remove_tree(&tiles).await.unwrap();
                         client.empty_trash(&tiles).await.unwrap();
                     };
                     let add_tag = async {
-                        sleep(Duration::from_millis((worker * 4 + step).pow(2) / 4)).await;
+                        sleep(tag_delay).await;
                         client.add_directory_tag(&top, create_tag(&format!("step-{step}"))).await
                     };
                     tokio::join!(biased; add_tag, remove_tiles).0.unwrap();
