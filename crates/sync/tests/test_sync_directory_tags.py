@@ -64,6 +64,19 @@ def test_tags_keep_removed_and_renamed_files(route, cluster, client, directory, 
     assert all(report["read_bytes"] == report["tag_count"] == 0 for report in route.run())
 
 
+def test_tag_keeps_a_file_that_was_copied_then_changed_and_removed(
+    route, client, directory, assert_equal_trees
+):
+    file = client.create(f"{directory}/grid")
+    file.write(0, generate_data(MIB))
+    route.run()
+    file.write(0, b"tagged")
+    client.add_directory_tag(directory, "step-0")
+    client.remove(file.path)
+    route.run("--delete")
+    assert_equal_trees("")
+
+
 def test_renamed_directory_keeps_its_tags(route, cluster, client, directory, assert_equal_trees):
     file = client.create(f"{directory}/running/grid")
     for step in range(2):

@@ -35,8 +35,12 @@ impl Content for Snapshot {
     async fn list_changes(&self, base_version: u64) -> Result<Option<Ranges>> {
         match self.file().diff(select_version(base_version), select_version(self.version().0)).await
         {
+            // A removed file answers `NotFound` for each version that no pin or directory tag holds.
             Err(error)
-                if matches!(error.kind, ErrorKind::VersionExpired | ErrorKind::VersionNotFound) =>
+                if matches!(
+                    error.kind,
+                    ErrorKind::VersionExpired | ErrorKind::VersionNotFound | ErrorKind::NotFound
+                ) =>
             {
                 Ok(None)
             }
