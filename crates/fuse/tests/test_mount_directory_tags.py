@@ -108,3 +108,19 @@ def test_a_name_may_end_with_the_tag_version_of_another_directory(path, client, 
     version = client.add_directory_tag(directory, "step-1")
     client.remove_directory_tag(directory, "step-1")
     path.with_name(f"job@{version}").mkdir()
+
+
+def test_an_open_directory_keeps_its_resolution_after_a_crash(start_mount, client, file, directory):
+    mount = start_mount()
+    file.write(0, b"first")
+    client.add_directory_tag(directory, "step-1")
+    descriptor = os.open(f"{mount.path}{directory}@step-*", os.O_RDONLY)
+    try:
+        file.write(0, b"second")
+        client.add_directory_tag(directory, "step-2")
+        mount.kill()
+        with open("grid", "rb", opener=lambda *call: os.open(*call, dir_fd=descriptor)) as stream:
+            assert stream.read() == b"first"
+        assert os.listdir(descriptor) == ["grid"]
+    finally:
+        os.close(descriptor)

@@ -407,8 +407,12 @@ impl AsyncFilesystem for Dispatcher {
         offset: u64,
         mut builder: DirEntListBuilder,
     ) -> Result<DirEntList> {
+        if offset == 0 {
+            // This also restores a handle of a killed mount, whose other offsets are unknown.
+            self.namespace.listings.insert_at(handle, Arc::default());
+        }
         let listing = self.namespace.listings.get_item(handle)?;
-        if offset == 0 || listing.lock().is_empty() {
+        if listing.lock().is_empty() {
             let entries = self.namespace.list_directory(number).await?;
             *listing.lock() = entries;
         }
