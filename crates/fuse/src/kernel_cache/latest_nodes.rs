@@ -7,7 +7,7 @@
 //! writes of others.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use fuser::{FileHandle, INodeNo};
 use futures::StreamExt;
@@ -24,6 +24,8 @@ use crate::kernel_cache::attributes::VersionStatus;
 
 /// The least time between two requests of a watch, which bounds the load on a busy file's log group.
 const WATCH_INTERVAL: Duration = Duration::from_millis(250);
+/// The longest expected time between a copy's use of the kernel's size and the check of its event.
+const MAX_EVENT_DELAY: Duration = Duration::from_secs(1);
 
 pub(crate) struct KernelCache {
     pub(crate) lookups: Arc<AttributeLookups>,
@@ -48,6 +50,8 @@ struct CachedNode {
     has_pages: bool,
     /// Whether the kernel has yet to receive `status`.
     is_updating: bool,
+    /// When the watch last raised the size, unless a caller has asked for the attributes since.
+    growth_time: Option<Instant>,
 }
 
 impl KernelCache {
@@ -144,12 +148,21 @@ impl KernelCache {
         let update_node = |other, node: &mut CachedNode| {
             let is_outdated =
                 (other == number || node.is_open_in(process_id)) && node.merge(status);
+            if other == number || node.is_open_in(process_id) {
+                node.growth_time = None;
+            }
             if other == number && node.status.version == status.version {
                 node.status.size = status.size;
             }
             is_outdated
         };
         cached.update_kernel(update_node).await;
+    }
+
+    /// Returns whether the watch may have raised the kernel's size after a pending call has used it.
+    pub(crate) fn has_just_grown(&self, key: FileKey, number: INodeNo) -> bool {
+        let get_time = |cached: Arc<CachedFile>| cached.nodes.lock().get(&number)?.growth_time;
+        self.find_file(key).and_then(get_time).is_some_and(|time| time.elapsed() < MAX_EVENT_DELAY)
     }
 
     /// Sets the size for a call such as `lseek`. A response cannot, because the kernel ignores it
@@ -202,7 +215,15 @@ impl CachedFile {
             tokio::time::sleep(WATCH_INTERVAL).await;
             let mut versions = self.file.watch(VersionSelector::Latest, version.next());
             if let Some(Ok(reached)) = versions.next().await {
-                self.update_kernel(|_, node| node.merge(reached.status.into())).await;
+                let update_node = |_, node: &mut CachedNode| {
+                    let old_size = node.status.size;
+                    let is_outdated = node.merge(reached.status.into());
+                    if node.status.size > old_size {
+                        node.growth_time = Some(Instant::now());
+                    }
+                    is_outdated
+                };
+                self.update_kernel(update_node).await;
                 version = reached.version;
             }
         }

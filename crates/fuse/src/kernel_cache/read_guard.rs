@@ -226,6 +226,9 @@ impl PendingRead {
 
     fn allow_after_update(&self, thread_id: u32, kind: ReadKind) -> io::Result<()> {
         let cached_size = read_cached_status(self.get_file(), Path::new(""))?.stx_size;
+        let has_just_grown = self
+            .update_node(|node| node.entry.get_file())
+            .is_some_and(|key| self.listener.kernel.cache.has_just_grown(key, self.number));
         // The entry outlasts the call, which has several events before Linux 6.8.
         let min_size = self.update_node(|node| {
             if node.min_sizes.len() == node.min_sizes.capacity() {
@@ -242,7 +245,7 @@ impl PendingRead {
         {
             return restart_call(thread_id, || self.send_response(Response::FAN_DENY));
         }
-        if size? > cached_size && matches!(kind, ReadKind::Unknown) {
+        if (size? > cached_size || has_just_grown) && matches!(kind, ReadKind::Unknown) {
             return Err(io::Error::other("the file has grown, and the call may be a copy"));
         }
         self.allow_call();
