@@ -1,10 +1,17 @@
 """A creation whose file another machine removes at once."""
 
 import os
+import subprocess
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
+from contextlib import ExitStack, suppress
+from functools import partial
 
-from process_helpers import pause_processes
+import pytest
+from cluster_fixtures import wait_until
+from mount_calls import is_waiting_for_mount
+from process_helpers import pause_cluster, pause_processes
+
+import piecelog
 
 
 def test_exclusive_creation_takes_effect_once(path, client, directory):
@@ -15,7 +22,7 @@ def test_exclusive_creation_takes_effect_once(path, client, directory):
         return 0
 
     with ThreadPoolExecutor() as executor:
-        for _ in range(500):
+        for _ in range(3000):
             creation = executor.submit(path.with_name("marker").touch, exist_ok=False)
             removal_count = 0
             while not creation.done():
@@ -40,3 +47,50 @@ def test_first_fstat_of_a_new_file_reflects_a_completed_write(path, client, dire
     size = os.fstat(descriptor).st_size
     os.close(descriptor)
     assert size == 4
+
+
+@pytest.mark.parametrize("node_index", range(3))
+def test_failover_ends_the_holds_of_killed_creators_only(private_cluster, start_mount, node_index):
+    def is_deleted(file):
+        with suppress(piecelog.NotFoundError):
+            file.stat()
+            return False
+        return True
+
+    def start_caller(script, name):
+        pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "bufsize": 0}
+        client.create_directory(f"/{name}")
+        caller = subprocess.Popen(["sh", "-c", script, mount / name], **pipes)
+        stack.enter_context(caller)
+        stack.callback(caller.kill)
+        caller.stdout.readline()
+        return caller
+
+    def remove_files(name):
+        files = [client.open(f"/{name}/{entry.name}") for entry in client.list(f"/{name}")]
+        for file in files:
+            client.remove(file.path)
+        return files
+
+    mount = start_mount(cluster=private_cluster).path
+    with piecelog.connect(private_cluster.config) as client, ExitStack() as stack:
+        script = 'echo; read line; exec 3>"$0/new"; echo; read line; echo data >&3'
+        survivor = start_caller(script, "survivor")
+        # These callers spend nearly all their time in creations.
+        script = 'cd "$0"; for name in $(seq 10000); do : >$name; [ $name = 1 ] && echo; done'
+        callers = {name: start_caller(script, name) for name in "abcd"}
+        with pause_cluster(private_cluster):
+            survivor.stdin.write(b"\n")
+            wait_until(lambda: is_waiting_for_mount(survivor.pid))
+            for caller in callers.values():
+                caller.kill()
+            for caller in callers.values():
+                caller.wait(60)
+            private_cluster.kill_node(node_index)
+        survivor.stdout.readline()
+        [open_file] = remove_files("survivor")
+        for file in [file for name in callers for file in remove_files(name)]:
+            wait_until(partial(is_deleted, file))
+        survivor.stdin.write(b"\n")
+        assert survivor.wait(60) == 0
+        wait_until(partial(is_deleted, open_file))

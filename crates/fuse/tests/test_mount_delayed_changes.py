@@ -16,7 +16,7 @@ from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import ExitStack, contextmanager, nullcontext, suppress
 
 import pytest
-from cluster_fixtures import Cluster
+from cluster_fixtures import Cluster, wait_until
 from mount_calls import expect_error
 
 DIRECTORY = "guarded-directory"
@@ -304,6 +304,8 @@ def test_shared_lock_fails_if_it_expires_before_it_pins_a_version(
         (mount.path / "db").open("rb") as reader,
         ThreadPoolExecutor() as executor,
     ):
+        # The proxy would otherwise take the deferred pin of the open for that of the lock.
+        wait_until(lambda: json.loads(cluster.run_command("pin", "ls", "--json")))
         successor.write(b"old")
         proxy.lock_group = json.loads(cluster.run_command("stat", "/db", "--json"))["log_group"]
         proxy.COMMITS = (proxy.ACQUIRE_PIN,)
