@@ -1,4 +1,4 @@
-"""Checks a record against each promise, and then checks that planted errors are detected. Usage: checker.py RECORD_DIRECTORY."""
+"""Checks a record against each promise, and then checks that planted errors are detected. Usage: checker.py RECORD_DIRECTORY LAYOUT."""
 
 import bisect
 import collections
@@ -9,6 +9,7 @@ import sys
 from concurrent.futures import ProcessPoolExecutor
 
 import numpy as np
+import tree_checker
 from cells import CELL_SIZE, compress_tokens, expand_runs, make_tokens
 
 PROMISES = {
@@ -27,10 +28,17 @@ PROMISES = {
     "WriteBack": "others see buffered writes first; fsync, close and stat are durable; lost data stays lost and is reported",
     "MpiIo": "each strided MPI-IO write is atomic and linearizable",
     "Names": "names, links, modes and listings are linearizable across mounts and Python",
+    "Sites": "without one hall, a new client writes, and reads all acknowledged data",
+    "Voters": "without any two of five voters, the same",
+    "Trees": "a directory tag has the names of one instant and every acknowledged write, and never changes or mixes",
+    "Trash": "a removed file is restorable, with its versions and tags, if and only if it has a tag",
+    "Sync": "each tag and version at the target equals one of the source; the last pass copies everything",
+    "Unlinked": "a new file stays usable on its mount after another client removes it",
     "Errors": "each error is explained by a fault or another call",
 }
 MUTATIONS = ("write", "append", "truncate", "restore", "clone")
 WRITE_BACK_MOUNTS = ("writeback", "writeback2")
+PARTITIONS = ("partition", "partition-site")
 RETENTION_WINDOW, MAX_STATES, MAX_CELL_COUNT = 2.0, 20000, 100_000
 
 
@@ -307,7 +315,13 @@ def replay_versions(path, calls, report):
                     {"path": path},
                 )
         for call in reads[version]:
-            promise = "Sealing" if "quiet" in path or "clone" in path else "P2"
+            promise = (
+                "Sealing"
+                if "quiet" in path or "clone" in path
+                else "Trash"
+                if "trash" in path
+                else "P2"
+            )
             remaining = [state for state in states if matches_content(state[0], call)]
             report.counts.update([promise] + ["Copies"] * is_copy)
             if remaining:
@@ -322,6 +336,64 @@ def replay_versions(path, calls, report):
     return writes
 
 
+def list_remaining_tags(calls):
+    return {call["name"] for call in calls if call["kind"] == "tag" and "version" in call} - {
+        call["name"] for call in calls if call["kind"] == "untag"
+    }
+
+
+def check_trash(path, calls, report):
+    """The final client restores the whole trash before it reads all files."""
+    has_tags = bool(list_remaining_tags(calls))
+    for call in calls:
+        if call["kind"] == "restore-trash":
+            report.check(
+                "Trash",
+                call.get("paths") == [path] if has_tags else call.get("error") == "NotFoundError",
+                f"wrong result for has_tags={has_tags}",
+                call,
+            )
+    report.check(
+        "Trash",
+        any(call["role"] == "final" and "runs" in call for call in calls) == has_tags,
+        f"wrong presence at the end for has_tags={has_tags}",
+        {"path": path},
+    )
+
+
+def check_probes(calls, events, report):
+    for event in events:
+        if "promise" not in event:
+            continue
+        ends = [
+            call["end"]
+            for call in calls
+            if "error" not in call and event["outage"][0] < call["start"]
+        ]
+        delay = min(ends, default=math.inf) - event["outage"][0]
+        report.check(
+            event["promise"],
+            min(ends, default=math.inf) < event["outage"][1],
+            "no probe completed during the outage",
+            event,
+        )
+        key = f"ms until the slowest probe for {event['promise']}"
+        report.statistics[key] = max(report.statistics[key], round(min(delay, 1000) * 1000))
+
+
+def check_unlinked_files(calls, report):
+    for call in calls:
+        if "error" not in call:
+            report.check(
+                "Unlinked",
+                call["runs"] == [[call["id"] << 16, call["cell_count"]]]
+                # After 1 s without the root group, fstat shows the last known link count.
+                and (call["link_count"] == 0 or call["fstat_duration"] >= 1),
+                "wrong content or link count",
+                call,
+            )
+
+
 def check_retention_and_conditions(calls, writes, report):
     tags = {
         call["name"]: call["version"]
@@ -329,15 +401,14 @@ def check_retention_and_conditions(calls, writes, report):
         if call["kind"] == "tag" and "version" in call
     }
     last_version = max([0, *writes])
-    if not any(call["kind"] == "remove" for call in calls):
-        final_tags = {call["selector"] for call in calls if call["role"] == "final"}
-        for name in tags.keys() - {call["name"] for call in calls if call["kind"] == "untag"}:
-            report.check(
-                "Retention",
-                name in final_tags,
-                "a tag is lost",
-                {"path": calls[0]["path"], "name": name},
-            )
+    final_tags = {call["selector"] for call in calls if call["role"] == "final"}
+    for name in list_remaining_tags(calls):
+        report.check(
+            "Trash" if any(call["kind"] == "remove" for call in calls) else "Retention",
+            name in final_tags,
+            "a tag is lost",
+            {"path": calls[0]["path"], "name": name},
+        )
     for call in calls:
         if call.get("held") and call.get("error") != "NoResponse":
             report.check(
@@ -628,7 +699,10 @@ def check_names(path, calls, report):
     checked = []
     for call in calls:
         is_pure = call["kind"] in ("list", "lstat", "traverse", "readlink")
-        if call.get("error", "").startswith("Fstat"):
+        if call["kind"] == "lstat-constant":
+            is_present = call.get("entry") == "file" or call.get("error") == "EIO"
+            report.check("Names", is_present, "a constant name is absent", call)
+        elif call.get("error", "").startswith("Fstat"):
             checked.append({key: value for key, value in call.items() if key != "error"})
         elif call.get("error") in (
             None,
@@ -648,7 +722,7 @@ def check_names(path, calls, report):
     check_linearizability("Names", checked, initial_state, apply_name_call, report)
 
 
-def is_error_explained(call, events):
+def is_error_explained(call, calls, events):
     error, role, kind = call["error"], call["role"], call["kind"]
     follows_fault = lambda predicate, delay: any(
         predicate(event) and event["start"] < call["end"] and call["start"] < event["end"] + delay
@@ -660,13 +734,18 @@ def is_error_explained(call, events):
         return role == "minority" and call["end"] - call["start"] > 0.25
     if call["path"].startswith("/versioned"):
         return (
-            error == "FencedError"
+            error == "NotFoundError"
+            and kind in ("tag", "restore-trash")
+            and any(other["kind"] == "remove" and other["start"] < call["end"] for other in calls)
+            or error == "FencedError"
             and "handle" in call
             or error == "ConflictError"
             and "since" in call
             or error == "VersionExpiredError"
             and ("since" in call or isinstance(call.get("selector"), int))
         )
+    if kind == "read-tree" and tree_checker.is_removal_error(call, calls):
+        return True
     if call["path"].startswith("/names") and (
         error in ("ENOENT", "EEXIST", "NotFoundError", "AlreadyExistsError")
         or (error, kind) == ("EINVAL", "readlink")
@@ -674,9 +753,22 @@ def is_error_explained(call, events):
         return True
     if follows_fault(
         lambda event: event["fault"] == "kill-mount" and event["target"] == role, 0.2
-    ) and (error == "EIO" or (error, kind) in (("EPERM", "read"), ("ESTALE", "list"))):
+    ) and (
+        error == "EIO"
+        or (error, kind)
+        in (
+            ("EPERM", "read"),
+            ("EPERM", "use-unlinked"),
+            ("ESTALE", "list"),
+            ("ESTALE", "read-tree"),
+        )
+    ):
         return True
     if call["path"].startswith("/published") and kind == "write" and error in ("EIO", "ESTALE"):
+        return follows_fault(
+            lambda event: event["target"] == role and is_buffer_loss_allowed(event), 1
+        )
+    if kind == "use-unlinked" and error == "EIO":
         return follows_fault(
             lambda event: event["target"] == role and is_buffer_loss_allowed(event), 1
         )
@@ -702,9 +794,11 @@ def check_path(path, calls, events):
     report = Report()
     for call in calls:
         if "error" in call:
-            report.check("Errors", is_error_explained(call, events), "unexplained error", call)
+            report.check(
+                "Errors", is_error_explained(call, calls, events), "unexplained error", call
+            )
         if call["role"] == "minority" and any(
-            event["fault"] == "partition"
+            event["fault"] in PARTITIONS
             and event["start"] < call["start"]
             and call["end"] < event["end"]
             for event in events
@@ -718,8 +812,19 @@ def check_path(path, calls, events):
     if path.startswith("/names"):
         check_names(path, calls, report)
         return report
+    if path.startswith("/trees"):
+        tree_checker.check_tree(calls, report)
+        return report
+    if path == "/probes":
+        check_probes(calls, events, report)
+        return report
+    if path == "/unlinked":
+        check_unlinked_files(calls, report)
+        return report
     check_version_order(calls, report)
-    if not any(call["kind"] == "remove" for call in calls):
+    if any(call["kind"] == "remove" for call in calls):
+        check_trash(path, calls, report)
+    else:
         report.check(
             "P1",
             any(call["role"] == "final" and "runs" in call for call in calls),
@@ -818,7 +923,7 @@ def generate_planted_errors(files, events):
         )
         return read and {"start": read["end"] + 0.001, "end": read["end"] + 0.002}
 
-    partitions = [event for event in events if event["fault"] == "partition"]
+    partitions = [event for event in events if event["fault"] in PARTITIONS]
     yield plant_error(
         "lost write in the final read",
         "P1",
@@ -990,6 +1095,56 @@ def generate_planted_errors(files, events):
             predicate,
             lambda call, calls: changes if is_isolated(call, calls) else None,  # noqa: B023
         )
+    for promise in sorted({event["promise"] for event in events if "promise" in event}):
+        start, end = next(event["outage"] for event in events if event.get("promise") == promise)
+        yield (
+            f"no progress for {promise}",
+            promise,
+            "/probes",
+            [
+                call | {"end": max(call["end"], end)} if call["start"] > start else call
+                for call in files["/probes"]
+            ],
+        )
+    for description, promise, path_part, predicate, get_changes in [
+        (
+            "tagged file is not in the trash",
+            "Trash",
+            "trash",
+            lambda call: "paths" in call,
+            lambda *_: {"error": "NotFoundError", "paths": ...},
+        ),
+        (
+            "tag lost in the trash",
+            "Trash",
+            "trash",
+            lambda call: call["role"] == "final" and call.get("held"),
+            lambda *_: {"selector": "other"},
+        ),
+        (
+            "wrong cell after the trash",
+            "Trash",
+            "trash",
+            lambda call: call["role"] == "final" and call.get("runs"),
+            tear_write,
+        ),
+        (
+            "unlinked file is empty",
+            "Unlinked",
+            "/unlinked",
+            lambda call: "runs" in call,
+            lambda *_: {"runs": []},
+        ),
+        (
+            "cached absence after a partial fill",
+            "Names",
+            "/names/large",
+            lambda call: call["kind"] == "lstat-constant",
+            lambda *_: {"error": "ENOENT", "entry": ...},
+        ),
+        *tree_checker.PLANTED_ERRORS,
+    ]:
+        yield plant_error(description, promise, path_part, predicate, get_changes)
     yield plant_error(
         "corruption error",
         "Errors",
@@ -1027,7 +1182,12 @@ def main():
         f"Record: {sum(map(len, files.values()))} calls on {len(files)} paths;",
         "; ".join(f"{count} {name}" for name, count in statistics.items()),
     )
-    for promise, description in PROMISES.items():
+    promises = {
+        promise: description
+        for promise, description in PROMISES.items()
+        if sys.argv[2] == "sites" or promise not in ("Sites", "Voters")
+    }
+    for promise, description in promises.items():
         messages = [message for name, message in violations if name == promise]
         print(
             f"{promise:11} {'VIOLATED' if messages else 'holds' if counts[promise] else 'NOT TESTED':10} {counts[promise]:6} calls  {description}"
@@ -1050,7 +1210,7 @@ def main():
         f"Planted errors detected: {len(planted_errors) - len(missed)} of {len(planted_errors)}",
         *(f"; missed: {name}" for name in missed),
     )
-    return bool(violations or missed or not all(counts[promise] for promise in PROMISES))
+    return bool(violations or missed or not all(counts[promise] for promise in promises))
 
 
 if __name__ == "__main__":

@@ -1,28 +1,34 @@
 """Recording clients. Usage: clients.py WORK_DIRECTORY SEED PROCESS_INDEX ROLE. Offsets and lengths in the record count cells."""
 
+import contextlib
 import ctypes
 import errno
 import fcntl
 import itertools
-import json
 import os
 import random
 import stat
-import sys
 import threading
 import time
 import traceback
+from concurrent.futures import ThreadPoolExecutor
 
-from cells import CELL_SIZE, decode_cells, encode_cells
+import tree_clients
+from cells import CELL_SIZE, encode_cells
+from recorder import (
+    MOUNTS,
+    PROCESS_INDEX,
+    ROLE,
+    SEED,
+    WORK_DIRECTORY,
+    call_ids,
+    client,
+    is_running,
+    record_call,
+)
 
 import piecelog
 
-WORK_DIRECTORY, SEED, PROCESS_INDEX, ROLE = (
-    sys.argv[1],
-    int(sys.argv[2]),
-    int(sys.argv[3]),
-    sys.argv[4],
-)
 HOT_FILES = {"/versioned/hot0": 300, "/versioned/hot1": 1500, "/versioned/hot2": 3000}
 MIXED_FILES = {
     "/mixed/contended": 300,
@@ -34,7 +40,6 @@ MIXED_FILES = {
     "/mixed/large": 2500,
     "/mixed/mpi": 300,
 }
-MOUNTS = ("plain", "writeback", "writeback2")
 MUTATORS = {
     "plain": ["plain"],
     "writeback": ["writeback"],
@@ -42,43 +47,11 @@ MUTATORS = {
     "serial": ["plain", "writeback", "python"],
     "racing": ["plain", "writeback", "python"],
     "tree": ["python", "plain"],
+    "large": ["plain", "writeback", "python"],
 }
 NAMES = "abcd"
-call_ids = itertools.count((PROCESS_INDEX << 24) + 1)
-record = os.open(
-    f"{WORK_DIRECTORY}/record/{ROLE}-{PROCESS_INDEX}.jsonl", os.O_WRONLY | os.O_CREAT | os.O_APPEND
-)
-client = piecelog.connect(timeout=0.3 if ROLE == "minority" else 60.0)
-
-
-def is_running():
-    return not os.path.exists(f"{WORK_DIRECTORY}/stop")
-
-
-def record_call(kind, path, function, **arguments):
-    """Records the request before function(call_id) runs, and the response afterwards. Returns the response."""
-    call_id = next(call_ids)
-    request = dict(
-        id=call_id,
-        role=ROLE,
-        process=PROCESS_INDEX,
-        kind=kind,
-        path=path,
-        start=time.monotonic(),
-        **arguments,
-    )
-    os.write(record, (json.dumps(request) + "\n").encode())
-    try:
-        response = function(call_id) or {}
-    except piecelog.Error as error:
-        response = {"error": type(error).__name__, "message": str(error)}
-    except OSError as error:
-        response = {"error": errno.errorcode[error.errno]}
-    response.setdefault("end", time.monotonic())
-    if "data" in response:
-        response["runs"] = decode_cells(response.pop("data"))
-    os.write(record, (json.dumps(dict(id=call_id, **response)) + "\n").encode())
-    return response
+# These constant entries of /names/large make a mount fill its name cache in parts.
+CONSTANT_NAMES = {f"{name}{index:02}" for name in "0" + NAMES for index in range(30)}
 
 
 def choose_range(rng, cell_count, max_length=None):
@@ -340,9 +313,130 @@ def run_quiet_files(rng):
                 snapshot.close()
 
 
+def remove_file(file, method):
+    """Removes the only name of a file, which is also the only entry of its directory."""
+    if method == "tree":
+        client.remove_tree(os.path.dirname(file.path))
+    elif method == "rename":
+        client.create(replacement := f"/temporary/{next(call_ids)}")
+        client.rename(replacement, file.path, replace=True)
+        client.remove(file.path)
+    elif method == "mount":
+        try:
+            os.unlink(f"{WORK_DIRECTORY}/plain{file.path}")
+        except OSError as error:
+            if error.errno != errno.EIO:
+                raise
+            with contextlib.suppress(piecelog.NotFoundError):
+                client.remove(file.path)
+    else:
+        client.remove(file.path)
+
+
+def run_trashed_files(rng):
+    """Removes a file with or without tags, and restores it after the retention window or leaves it for the final client."""
+    while is_running():
+        path = f"/versioned/trash-{next(call_ids)}/file"
+        file = VersionedFile(rng, path, 250, client.create(path))
+        method = rng.choice(["remove", "tree", "rename", "mount", "racing-tag", "racing-tag"])
+        for _ in range(3):
+            file.write_randomly(100)
+            if method != "racing-tag" and rng.random() < 0.5:
+                file.add_tag()
+        with ThreadPoolExecutor() as pool:
+            removal = pool.submit(
+                record_call,
+                "remove",
+                path,
+                lambda _: remove_file(file, method),  # noqa: B023
+                method=method,
+            )
+            if method == "racing-tag":
+                time.sleep(rng.expovariate(100))
+                file.add_tag()
+            removal.result()
+        time.sleep(rng.uniform(0, 6))
+        if rng.random() < 0.7 and "error" not in record_call(
+            "restore-trash",
+            path,
+            lambda _: {"paths": client.restore_from_trash(path)},  # noqa: B023
+        ):
+            file.file = client.open(path)
+            read_range(file.file, path)
+            for name in file.tags:
+                read_range(file.file, path, selector=name, held="tag")
+            file.write_randomly(100)
+
+
+def run_probes(rng):
+    """Connects, creates a name, writes an inline, a replicated and a coded piece, and reads all earlier ones.
+
+    The runner keeps nodes down until a round that began after their failure is complete.
+    """
+    path, offset = "/versioned/probe", 0
+
+    def send_probe(call_id):
+        nonlocal offset
+        with piecelog.connect(timeout=60.0) as new_client:
+            new_client.create(f"/temporary/{call_id}")
+            new_client.remove(f"/temporary/{call_id}")
+            file, responses = new_client.create(path, exist_ok=True), []
+            for length in (2, 9, 30):
+                responses.append(write_ranges(file, path, [[offset, length]]))
+                offset = (offset + length) % 3000
+            responses.append(read_range(file, path))
+            responses += [read_range(new_client.open(other), other) for other in HOT_FILES]
+        return next(({"error": item["error"]} for item in responses if "error" in item), None)
+
+    while is_running():
+        start = time.monotonic()
+        if "error" not in record_call("probe", "/probes", send_probe):
+            with open(f"{WORK_DIRECTORY}/probe.new", "w") as output:
+                output.write(str(start))
+            os.rename(output.name, f"{WORK_DIRECTORY}/probe")
+        time.sleep(rng.uniform(0.2, 0.6))
+
+
+def run_unlinked_files(rng):
+    """Uses a new file of a mount that another client removes as soon as its name exists."""
+
+    def remove_new_file(path, creation):
+        while True:
+            is_last_attempt = creation.done()
+            with contextlib.suppress(piecelog.NotFoundError):
+                return client.remove(path)
+            if is_last_attempt:
+                return None
+            time.sleep(0.002)
+
+    def use_file(call_id):
+        path = f"/unlinked/{call_id}"
+        with ThreadPoolExecutor() as pool:
+            creation = pool.submit(open, f"{WORK_DIRECTORY}/{ROLE}{path}", "x+b", 0)
+            remove_new_file(path, creation)
+        with creation.result() as stream:
+            time.sleep(rng.choice([0, 0.7]))
+            stream.write(encode_cells(call_id, 20))
+            os.fsync(stream.fileno())
+            time.sleep(rng.choice([0, 0.7, 3]))
+            data, start = os.pread(stream.fileno(), 30 * CELL_SIZE, 0), time.monotonic()
+            return {
+                "data": data,
+                "link_count": os.fstat(stream.fileno()).st_nlink,
+                "fstat_duration": time.monotonic() - start,
+            }
+
+    while is_running():
+        record_call("use-unlinked", "/unlinked", use_file, cell_count=20)
+        time.sleep(0.2)
+
+
 def read_indirectly(rng, file, path):
     """Selects the latest version with another call than read. Each must include the buffered writes of a mount."""
-    method = rng.choice(["stat", "stat-path", "log", "pin", "pin-path", "tag", "clone"])
+    method = rng.choice(
+        ["stat", "stat-path", "log", "pin", "pin-path", "tag", "clone"]
+        + ["directory-tag"] * path.endswith(("buffered0", "buffered1"))
+    )
 
     def send_call(call_id):
         if method in ("stat", "stat-path", "log"):
@@ -358,6 +452,13 @@ def read_indirectly(rng, file, path):
             clone, end = file.clone(f"/temporary/{call_id}"), time.monotonic()
             response = {"end": end, "data": clone.read().data}
             client.remove(clone.path)
+            return response
+        if method == "directory-tag":
+            client.add_directory_tag("/mixed", name := f"tag-{call_id}")
+            end = time.monotonic()
+            with client.pin(path.replace("/mixed", f"/mixed@{name}")) as snapshot:
+                response = {"end": end, "data": snapshot.read()}
+            client.remove_directory_tag("/mixed", name)
             return response
         if method == "tag":
             file.add_tag(name := f"tag-{call_id}")
@@ -511,12 +612,23 @@ def run_replacements(rng):
     local_path = f"{WORK_DIRECTORY}/{ROLE}{path}"
 
     def read_published(_):
-        with (
-            open(local_path, "rb", buffering=0) if ROLE in MOUNTS else client.pin(path) as snapshot
-        ):
-            end = time.monotonic()
-            time.sleep(rng.choice([0, 0, 0.05, 0.3]))
-            return {"end": end, "data": snapshot.read()}
+        delay = rng.choice([0, 0, 0.05, 0.3])
+        if ROLE not in MOUNTS:
+            with client.pin(path) as snapshot:
+                end = time.monotonic()
+                time.sleep(delay)
+                return {"end": end, "data": snapshot.read()}
+        descriptor, end = os.open(local_path, os.O_RDONLY), time.monotonic()
+        try:
+            time.sleep(delay)
+            data = os.read(descriptor, 100 * CELL_SIZE)
+            try:
+                assert os.fstat(descriptor).st_size == len(data)
+            except OSError as error:
+                return {"error": "Fstat" + errno.errorcode[error.errno]}
+            return {"end": end, "data": data}
+        finally:
+            os.close(descriptor)
 
     def publish_file(call_id):
         data = encode_cells(call_id, 24)
@@ -652,12 +764,28 @@ def observe_name(rng, directory):
             "link_count": status.st_nlink,
         }
 
-    if ROLE not in MOUNTS:
-        record_call(
-            "list", path, lambda _: {"names": sorted(entry.name for entry in client.list(path))}
+    def list_names(_):
+        names = (
+            os.listdir(local_path)
+            if ROLE in MOUNTS
+            else [entry.name for entry in client.list(path)]
         )
-    elif choice < 0.15:
-        record_call("list", path, lambda _: {"names": sorted(os.listdir(local_path))})
+        if directory != "large":
+            return {"names": sorted(names)}
+        # A constant name that is absent or repeated becomes part of the result, which then matches no state.
+        return {
+            "names": sorted(
+                name
+                for name in CONSTANT_NAMES | set(names)
+                for _ in range(abs(names.count(name) - (name in CONSTANT_NAMES)))
+            )
+        }
+
+    if ROLE not in MOUNTS or choice < (0.01 if directory == "large" else 0.15):
+        record_call("list", path, list_names)
+    elif directory == "large" and choice > 0.6:
+        name = rng.choice(sorted(CONSTANT_NAMES))
+        record_call("lstat-constant", path, read_entry, name=name)
     elif directory == "tree":
         record_call(
             "traverse", path, lambda _: os.lstat(f"{local_path}/{name}/leaf") and None, name=name
@@ -738,7 +866,7 @@ def run_names(rng, directory):
         change_share = 0.4 if time.monotonic() % 5 < 2.5 else 0.03
         if ROLE not in MUTATORS[directory] or rng.random() > change_share:
             observe_name(rng, directory)
-        elif directory == "serial":
+        elif directory in ("serial", "large"):
             fcntl.flock(lock, fcntl.LOCK_EX)
             change_name(rng, directory)
             fcntl.flock(lock, fcntl.LOCK_UN)
@@ -751,17 +879,29 @@ def create_files(_):
         write_ranges(client.create(path), path, [[0, cell_count]])
     for directory in MUTATORS:
         client.create_directory(f"/names/{directory}")
+    with ThreadPoolExecutor(16) as pool:
+        list(pool.map(client.create, (f"/names/large/{name}" for name in CONSTANT_NAMES)))
+    client.create_directory("/unlinked")
+    tree_clients.create_trees()
     client.create("/names/tree/a/leaf")
     write_ranges(client.create("/published/file"), "/published/file", [[0, 24]])
 
 
+def read_file_and_tags(path):
+    file = client.open(path)
+    read_range(file, path)
+    for tag in file.list_tags():
+        read_range(file, path, selector=tag.name, held="tag")
+
+
 def read_everything(rng):
-    for directory in ("/versioned", "/mixed"):
-        for entry in client.list(directory):
-            file = client.open(path := f"{directory}/{entry.name}")
-            read_range(file, path)
-            for tag in file.list_tags():
-                read_range(file, path, selector=tag.name, held="tag")
+    if client.list_trash("/versioned"):
+        client.restore_from_trash("/versioned")
+    with ThreadPoolExecutor(8) as pool:
+        for directory in ("/versioned", "/mixed"):
+            paths = [f"{directory}/{path}" for path in tree_clients.list_files(directory)]
+            list(pool.map(read_file_and_tags, paths))
+        list(pool.map(tree_clients.read_final_trees, tree_clients.TREES))
     read_range(client.open("/published/file"), "/published/file")
     for directory in MUTATORS:
         observe_name(rng, directory)
@@ -780,6 +920,8 @@ shared_tasks = (
     [(run_mixed_file, *item) for item in MIXED_FILES.items()]
     + [(run_names, directory) for directory in MUTATORS]
     + [(run_replacements,)]
+    + [(tree_clients.run_selections,)]
+    + [(run_unlinked_files,)] * (ROLE in MOUNTS)
 )
 barrier = threading.Barrier(3, lambda: setattr(barrier, "is_running", is_running()))
 tasks = {
@@ -789,6 +931,14 @@ tasks = {
     "minority": [(run_hot_files,)] * 3,
     "quiet": [(run_quiet_files,)] * 6 + [(run_version_log, path) for path in HOT_FILES],
     "mpi": [(run_mpi_file,)],
+    "probe": [(run_probes,)],
+    "changes": [(tree_clients.run_changes, tree) for tree in tree_clients.TREES]
+    + [(run_trashed_files,)] * 3,
+    "tags": [
+        (function, tree)
+        for function in (tree_clients.run_tags, tree_clients.run_copy_reads)
+        for tree in tree_clients.TREES
+    ],
     "ranks": [(run_rank, rank, barrier) for rank in range(3)],
 }.get(ROLE, shared_tasks)
 threads = [

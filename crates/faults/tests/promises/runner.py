@@ -13,6 +13,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 assert os.getpid() == 1, "start runner.py through `run`"
 WORK_DIRECTORY, SEED, DURATION = sys.argv[1], int(sys.argv[2]), float(sys.argv[3])
+HAS_SITES = sys.argv[4] == "sites"
 SOURCE_DIRECTORY = os.path.dirname(os.path.abspath(__file__))
 MOUNTS = ["plain", "writeback", "writeback2"]
 os.chdir(WORK_DIRECTORY)
@@ -26,9 +27,20 @@ os.environ.update(
     PATH=f"{WORK_DIRECTORY}/bin:{os.environ['PATH']}",
 )
 log_nodes, storage_nodes = (
-    [f"log{index}" for index in range(3)],
-    [f"storage{index}" for index in range(8)],
+    [f"log{index}" for index in range(5 if HAS_SITES else 3)],
+    [f"storage{index}" for index in range(6 if HAS_SITES else 8)],
 )
+HALLS = {
+    "hall-a": ["log0", "log1", *storage_nodes[:3]],
+    "hall-b": ["log2", "log3", *storage_nodes[3:]],
+}
+# The source and the target of each sync process, in the order in which data flows.
+SYNC_ROUTES = {
+    "sync-store": ("/trees/direct", "/copies/direct"),
+    "sync-archive": ("/trees/archived", f"file://{WORK_DIRECTORY}/archive"),
+    "sync-restore": (f"file://{WORK_DIRECTORY}/archive", "/copies/archived"),
+}
+sync_processes = {}
 addresses, nodes, clients, problems, process_indexes = {}, {}, {}, [], itertools.count(1)
 events = open("record/events.jsonl", "w", buffering=1)  # noqa: SIM115
 
@@ -70,7 +82,11 @@ def move_hosts(names, bridge):
 
 
 def describe_node(name):
-    return f"--node {addresses[name]},name={name},role={name.rstrip('0123456789')},data={WORK_DIRECTORY}/data/{name}"
+    site = next((hall for hall, names in HALLS.items() if name in names), "office")
+    return (
+        f"--node {addresses[name]},name={name},role={name.rstrip('0123456789')},data={WORK_DIRECTORY}/data/{name}"
+        + f",site={site}" * HAS_SITES
+    )
 
 
 def start_node(name, *flags):
@@ -110,8 +126,28 @@ def is_healthy():
     return run_command("piecelog status --check --brief --timeout 3s", check=False).returncode == 0
 
 
+def build_sync_command(name):
+    return ["piecelog", "sync", *SYNC_ROUTES[name], "--delete"]
+
+
+def start_sync(name):
+    sync_processes[name] = start_process(name, [*build_sync_command(name), "--follow"])
+
+
+def kill_sync(name):
+    process = sync_processes.pop(name)
+    if process.poll() is not None:
+        problems.append(f"{name} exited by itself with {process.returncode}")
+    process.kill()
+    process.wait()
+
+
 def start_client(role):
     index, environment = next(process_indexes), dict(os.environ)
+    if HAS_SITES and index % 3:
+        environment.update(
+            PIECELOG_CONFIG=f"{WORK_DIRECTORY}/secrets/{list(HALLS)[index % 3 - 1]}.toml"
+        )
     if role == "mpi":
         environment.update(LD_PRELOAD=os.environ["MPI_IO_LIBRARY"], UCX_TLS="self")
     clients[index] = (
@@ -230,6 +266,78 @@ def inject_node_faults(rng, deadline):
         record_event(fault, targets, start)
 
 
+def get_last_probe_start():
+    with open("probe") as stream:
+        return float(stream.read())
+
+
+def inject_outage(fault, targets, promise=None):
+    """With a promise, the nodes stay out until a probe has completed without them."""
+    start = time.monotonic()
+    action = fault.split("-")[0]
+    if action == "partition":
+        move_hosts(targets + ["minority"], "isolated")
+        start = time.monotonic()
+    for name in targets:
+        if action == "pause":
+            nodes[name].send_signal(signal.SIGSTOP)
+        elif action != "partition":
+            nodes[name].kill() if nodes[name].poll() is None else kill_node(name)
+    outage_start = time.monotonic()
+    time.sleep(3)
+    if promise:
+        wait_until(lambda: get_last_probe_start() > outage_start, 25)
+    details = {"promise": promise, "outage": [outage_start, time.monotonic()]} if promise else {}
+    record_event(fault, targets, start, **details)
+    if action == "partition":
+        move_hosts(targets + ["minority"], "majority")
+    for name in targets:
+        if action == "pause":
+            nodes[name].send_signal(signal.SIGCONT)
+        elif action != "partition":
+            nodes.pop(name).wait()
+            if action == "wipe":
+                shutil.rmtree(f"data/{name}")
+            start_node(name)
+
+
+def inject_site_faults(rng, deadline):
+    """Fails the halls in turn, each as soon as the status is healthy again, and pairs of voters in between."""
+    halls = itertools.cycle(rng.sample(list(HALLS.values()), 2))
+    faults = ["partition-site", "wipe-site", "wipe-voters", "alternate-sites"]
+    later_faults = ["kill-site", "pause-site", "kill-voters", "pause-voters", "kill-all"]
+    rng.shuffle(faults)
+    rng.shuffle(later_faults)
+    wait_until(lambda: os.path.exists("probe"), 30)
+    for fault in itertools.cycle(faults + later_faults):
+        if not wait_until(is_healthy, 40):
+            status = run_command("piecelog status --brief", check=False).stdout
+            problems.append(f"the cluster is not healthy for 40 s before {fault}:\n{status}")
+            return
+        if time.monotonic() > deadline - 6:
+            return
+        if fault == "kill-all":
+            inject_outage(fault, log_nodes + storage_nodes)
+        elif fault.endswith("voters"):
+            inject_outage(fault, rng.sample(log_nodes, 2), "Voters")
+        elif fault == "alternate-sites":
+            # The second hall fails before the first has caught up, which may cost only time.
+            inject_outage(rng.choice(["kill-site", "partition-site"]), next(halls), "Sites")
+            time.sleep(rng.uniform(0, 4))
+            inject_outage(rng.choice(["kill-site", "partition-site"]), next(halls))
+        else:
+            inject_outage(fault, next(halls), "Sites")
+
+
+def inject_sync_faults(rng, deadline):
+    while time.monotonic() < deadline - 8:
+        time.sleep(rng.uniform(4, 8))
+        start, name = time.monotonic(), rng.choice(list(SYNC_ROUTES))
+        kill_sync(name)
+        start_sync(name)
+        record_event("kill-sync", name, start)
+
+
 def inject_client_faults(rng, deadline):
     faults = [
         (action, name)
@@ -292,6 +400,9 @@ run_command(
     "piecelog init --dir secrets --log-groups 3 --retention 2s --history-size 0 --seal-after 2s --lease-timeout 20s --replacement-timeout 10s "
     + " ".join(map(describe_node, log_nodes + storage_nodes))
 )
+for hall in HALLS:
+    with open("secrets/client.toml") as source, open(f"secrets/{hall}.toml", "w") as output:
+        output.write(f'site = "{hall}"\n{source.read()}')
 for name in log_nodes + storage_nodes:
     start_node(name, *["--new-cluster"] * (name == "log0"))
 assert wait_until(is_healthy, 30), "the cluster did not become healthy within 30 s"
@@ -305,6 +416,11 @@ for name in MOUNTS:
     assert wait_until(lambda: os.path.ismount(name), 15), f"{name} is not mounted"  # noqa: B023
 for role in ("hot", "hot", "minority", "quiet", "ranks", "python", *MOUNTS, "mpi"):
     start_client(role)
+for role in ["changes", "tags"] + ["probe"] * HAS_SITES:
+    start_client(role)
+run_command(" ".join(build_sync_command("sync-archive")))
+for name in SYNC_ROUTES:
+    start_sync(name)
 clients[0] = (
     "bench forecast",
     start_process(
@@ -317,7 +433,10 @@ deadline = time.monotonic() + DURATION
 time.sleep(2)
 with ThreadPoolExecutor() as pool:
     for future in [
-        pool.submit(inject_node_faults, random.Random(SEED), deadline),
+        pool.submit(
+            inject_site_faults if HAS_SITES else inject_node_faults, random.Random(SEED), deadline
+        ),
+        pool.submit(inject_sync_faults, random.Random(SEED + 2000), deadline),
         pool.submit(inject_client_faults, random.Random(SEED + 1000), deadline),
         pool.submit(sample_status, deadline),
     ]:
@@ -327,6 +446,11 @@ open("stop", "w").close()
 deadline = time.monotonic() + 25
 for index in list(clients):
     wait_for_client(index, deadline - time.monotonic())
+for name in SYNC_ROUTES:
+    kill_sync(name)
+    result = run_command(" ".join(build_sync_command(name)), check=False)
+    if result.returncode:
+        problems.append(f"the last pass of {name} failed: {result.stderr[-1000:]}")
 for name in MOUNTS:
     if run_command(f"umount {name}", check=False).returncode:
         problems.append(f"umount {name} failed")
