@@ -137,7 +137,10 @@ impl File {
             let request =
                 SetLock { header: guard.build_header(), file: self.key, lock, poll_timeout };
             let deadline = session.compute_deadline() + poll_timeout.unwrap_or_default();
-            let result = session.router.call_group(self.key.group, &request, deadline).await;
+            let result = match poll_timeout {
+                Some(_) => session.router.poll_group(self.key.group, &request, deadline).await,
+                None => session.router.call_group(self.key.group, &request, deadline).await,
+            };
             if poll_timeout.is_some() && should_repeat_poll(&result, deadline, None) {
                 return Ok(false);
             }

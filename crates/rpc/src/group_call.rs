@@ -8,7 +8,8 @@
 //! Neither an election nor an overload may multiply the requests. A member that knows no better
 //! leader is not asked again, but *watched*: it holds a `WaitForLeader` request until it does. A
 //! change, which only the leader can serve, is sent to no other member after its first attempt.
-//! Once a call has asked every member twice, its attempts pass the process's `RetryGate`.
+//! Once a call has asked every member twice, its attempts pass the process's `RetryGate`. Those of a
+//! long poll do not: a new leader holds it too, so no success would resume the other polls.
 
 mod attempt;
 
@@ -304,10 +305,9 @@ impl<R: Request> GroupCall<'_, R> {
             return;
         }
         self.expiry_count += 1;
-        let (is_gated, backoff) = (
-            self.is_overloaded || self.expiry_count > 2 * self.count_members(),
-            self.compute_backoff(),
-        );
+        let is_gated = !self.is_long_poll()
+            && (self.is_overloaded || self.expiry_count > 2 * self.count_members());
+        let backoff = self.compute_backoff();
         if !is_gated || self.router.with_retry_gate(self.group, |gate| gate.admit_attempt(backoff))
         {
             self.repeat_request(false);

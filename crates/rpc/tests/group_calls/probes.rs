@@ -44,6 +44,15 @@ fn get_node_id(index: usize) -> NodeId {
     NodeId(index as u64 + 1)
 }
 
+fn create_request() -> OpenLease {
+    OpenLease {
+        group: GROUP,
+        client: Default::default(),
+        secret: None,
+        retry_timeout: Duration::ZERO,
+    }
+}
+
 async fn open_lease(group: Arc<Mutex<GroupState>>, node: NodeId, responder: Responder<OpenLease>) {
     group.lock().direct_request_count += usize::from(responder.peer().endpoint.is_none());
     let GroupState { leader, response_delay, .. } = *group.lock();
@@ -109,13 +118,7 @@ fn run_cluster(node_count: usize, scenario: impl AsyncFnOnce(&Cluster)) {
 impl Cluster {
     async fn measure_call(&self) -> Duration {
         let start_time = Instant::now();
-        let request = OpenLease {
-            group: GROUP,
-            client: Default::default(),
-            secret: None,
-            retry_timeout: Duration::ZERO,
-        };
-        self.client.call_group(GROUP, &request, get_deadline()).await.unwrap();
+        self.client.call_group(GROUP, &create_request(), get_deadline()).await.unwrap();
         start_time.elapsed()
     }
 
@@ -360,4 +363,34 @@ fn a_growing_backlog_at_the_leader_causes_no_duplicate_and_no_change_of_relay() 
         assert_eq!(cluster.group.lock().leader_requests.len() as u32, 1 + CALL_COUNT);
         assert_eq!(cluster.list_connected_nodes(), relays);
     });
+}
+
+#[test]
+fn all_long_polls_reach_a_new_leader_although_it_answers_none() {
+    const POLL_COUNT: usize = 20;
+    for (node_count, is_killed) in
+        [(MEMBER_COUNT, false), (MEMBER_COUNT, true), (MIN_RELAY_NODE_COUNT, false)]
+    {
+        run_cluster(node_count, async |cluster| {
+            cluster.group.lock().response_delay = Duration::from_secs(30);
+            let request = create_request();
+            let polls =
+                (0..POLL_COUNT).map(|_| cluster.client.poll_group(GROUP, &request, get_deadline()));
+            let replace_leader = async {
+                sleep(Duration::from_secs(10)).await;
+                match is_killed {
+                    true => cluster.machines[0].kill_process(),
+                    false => cluster.machines[0].pause_process(),
+                }
+                cluster.group.lock().leader = Some(get_node_id(1));
+                cluster.group.lock().leader_requests.clear();
+                sleep(Duration::from_secs(3)).await;
+            };
+            tokio::select! {
+                results = futures::future::join_all(polls) => panic!("the polls ended: {results:?}"),
+                () = replace_leader => {}
+            }
+            assert_eq!(cluster.group.lock().leader_requests.len(), POLL_COUNT);
+        });
+    }
 }
