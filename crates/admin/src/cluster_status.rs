@@ -107,6 +107,9 @@ pub struct RaftGroupStatus {
     pub caught_up_member_count: usize,
     /// The counters of a log group, from its leader or else from any member.
     pub log: Option<LogGroupStatus>,
+    /// Whether `voter_count` has reached the setting `log_replicas`.
+    #[serde(skip)]
+    has_all_voters: bool,
 }
 
 #[derive(Clone, Debug, Serialize)]
@@ -290,14 +293,13 @@ impl ClusterStatus {
         sum_logs(&self.raft_groups, get_value)
     }
 
-    /// Returns whether every group would remain available after the failure of any one node.
+    /// Returns whether every group has all of its members, and tolerates as many failures as the settings allow.
     pub fn is_fully_redundant(&self) -> bool {
         let mut storage_groups = self.storage_groups.iter();
         self.nodes.iter().all(|node| node.is_up_in_map || !node.is_up)
-            && self
-                .raft_groups
-                .iter()
-                .all(|group| group.caught_up_member_count == group.members.len())
+            && self.raft_groups.iter().all(|group| {
+                group.has_all_voters && group.caught_up_member_count == group.members.len()
+            })
             && storage_groups.all(|group| {
                 group.available_member_count == group.members.len() && !group.is_changing
             })
@@ -378,6 +380,7 @@ impl RaftGroupStatus {
                 .filter(|(_, replica)| replica.is_caught_up && replica.is_witnessed_by_all)
                 .count(),
             log: logs.max_by_key(|log| log.is_leader).cloned(),
+            has_all_voters: voter_count >= Some(map.settings.log_replica_count),
         }
     }
 

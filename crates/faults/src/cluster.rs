@@ -188,7 +188,6 @@ impl Cluster {
         })
     }
 
-    /// Groups grow one at a time, and each is fully redundant before its turn.
     pub fn wait_for_voter_count(&self, expected: usize) -> anyhow::Result<()> {
         self.retry_until_recovered(|| {
             let groups = self.get_status().raft_groups;

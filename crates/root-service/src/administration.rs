@@ -14,7 +14,7 @@ use piecelog_proto::membership::{
     AdminChange, AdminRevision, ApplyAdminChange, ChangeNode, CreateToken, ListTokens, NodeChange,
     RevokeToken, SetClusterSettings, TokenInfo,
 };
-use piecelog_proto::{Request, RpcError};
+use piecelog_proto::{Request, RpcError, format_error};
 use piecelog_rpc::{Peer, Router};
 
 use super::RootService;
@@ -140,7 +140,14 @@ impl RootService {
         self: Arc<Self>,
         GetGroupAssignment { group }: GetGroupAssignment,
     ) -> Result<GroupAssignment, RpcError> {
-        self.query_latest(|state| state.membership.get_assignment(group)).await
+        let assignment = self.query_latest(|state| state.membership.get_assignment(group)).await?;
+        if assignment.is_abandoned {
+            // The caller deletes its pieces or its replica of `group`. The error is final, because
+            // retries would delay the caller's opening of the replica that confirms the state.
+            let confirmation = self.get_replica()?.require_confirmed_state();
+            confirmation.map_err(|error| format_error!(Unavailable, "{error}"))?;
+        }
+        Ok(assignment)
     }
 
     /// Ends the tokens that an earlier `cluster.token` has signed.

@@ -5,12 +5,12 @@ use std::time::Duration;
 use futures::future::join_all;
 use piecelog_admin::{collect_cluster_status, update_settings};
 use piecelog_client::{Client, ClientOptions, File};
-use piecelog_proto::NodeId;
 use piecelog_proto::cluster::{ClusterMap, NodeRoles};
+use piecelog_proto::{GroupId, NodeId};
 use tokio::time::{Instant, sleep};
 
 use crate::fixture::{TestCluster, create_spec, read_text, run_unstarted, wait_until_resolved};
-use crate::recovery::list_node_ids;
+use crate::recovery::{list_node_ids, wait_until_fully_redundant};
 
 /// Runs `scenario` with a file in each log group. Nodes 0 to 4 have the log role, and are at `sites`
 /// unless that is empty. The other nodes store pieces, at the first two sites in turn.
@@ -146,6 +146,56 @@ fn two_survivors_recover_with_the_longer_log() {
     }
 }
 
+async fn set_voter_count(client: &Client, voter_count: usize) {
+    update_settings(client, |settings| settings.log_replica_count = voter_count).await.unwrap();
+}
+
+#[test]
+fn two_voters_may_fail_once_a_growing_cluster_is_fully_redundant() {
+    run_five_voters(1, &[], async |cluster, client, files| {
+        set_voter_count(client, 3).await;
+        wait_for_voter_count(cluster, 3).await;
+        wait_until_fully_redundant(client).await;
+        set_voter_count(client, 5).await;
+        wait_until_fully_redundant(client).await;
+        (0..5).for_each(|index| cluster.cut_power(index));
+        cluster.start_nodes(2..5).await;
+        append_text(files, "b").await;
+        assert_contents(cluster, "ab").await;
+    });
+}
+
+#[test]
+fn a_recovery_during_a_change_of_the_voter_count_loses_no_earlier_write() {
+    for (voter_count, delay_ms) in [(3, 0), (3, 105), (5, 0), (5, 300)] {
+        println!("voter_count {voter_count}, delay_ms {delay_ms}");
+        run_five_voters(delay_ms, &[], async |cluster, client, files| {
+            let old_count = if voter_count == 3 { 5 } else { 3 };
+            set_voter_count(client, old_count).await;
+            wait_for_voter_count(cluster, old_count).await;
+            append_text(files, "b").await;
+            wait_until_fully_redundant(client).await;
+            // Each group keeps a voter with its data, and the root group loses two.
+            let root_voters = cluster.get_map().list_voters(GroupId::ROOT).to_vec();
+            let indexes =
+                (0..5).filter(|&index| root_voters[..2].contains(&cluster.get_node_id(index)));
+            let indexes = Vec::from_iter(indexes);
+            let lost_nodes = list_node_ids(cluster, &indexes);
+            set_voter_count(client, voter_count).await;
+            sleep(Duration::from_millis(delay_ms)).await;
+            indexes.iter().for_each(|&index| cluster.wipe_node(index));
+            let client = cluster.connect_client().await;
+            cluster.recover_groups(&client, &lost_nodes).await;
+            cluster.start_nodes(indexes).await;
+            let client = cluster.connect_client().await;
+            set_voter_count(&client, 3).await;
+            wait_for_voter_count(cluster, 3).await;
+            wait_until_fully_redundant(&client).await;
+            assert_contents(cluster, "ab").await;
+        });
+    }
+}
+
 const SITES: [&str; 5] = ["hall-a", "hall-b", "hall-a", "hall-b", "office"];
 
 async fn list_leaders(cluster: &TestCluster, client: &Client, index: usize) -> Vec<Option<NodeId>> {
@@ -171,6 +221,10 @@ fn the_other_hall_leads_all_groups_within_a_second_and_no_voter_moves() {
                 assert_eq!(cluster.get_map().raft_groups, groups);
                 cluster.start_nodes(lost).await;
                 cluster.wait_until_ready().await;
+                // A hall that is still excluded would pass the leadership to the third site.
+                cluster
+                    .wait_for_map(|map| !map.is_node_excluded(cluster.get_node_id(lost[0])))
+                    .await;
             }
             assert_contents(cluster, &expected).await;
         });

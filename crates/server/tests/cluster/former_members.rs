@@ -7,36 +7,50 @@ use piecelog_proto::cluster::{ClusterMap, NodeRoles, REPLICA_COUNT};
 use piecelog_proto::membership::NodeChange;
 use tokio::time::sleep;
 
-use crate::fixture::{change_node, create_spec, run_cluster, run_unstarted, wait_until_resolved};
+use crate::fixture::{change_node, create_spec, read_text, run_unstarted, wait_until_resolved};
 
 #[test]
 fn a_former_member_keeps_a_replica_until_its_group_confirms_the_removal() {
-    run_cluster(6, async |cluster, client| {
-        let (former, old_map) = (cluster.get_node_id(5), cluster.get_map());
-        cluster.cut_power(5);
+    // The root group and the log group get three nodes each, and the seventh replaces the former member.
+    const NODE_COUNT: usize = 7;
+    const GROUP: GroupId = GroupId(1);
+    let mut spec = create_spec(NODE_COUNT);
+    spec.settings.log_group_count = 1;
+    run_unstarted(1, spec, async |cluster| {
+        cluster.start_nodes(0..NODE_COUNT).await;
+        let client = &cluster.connect_client().await;
+        let file = client.create("/file", false).await.unwrap();
+        file.append("data".into()).await.unwrap();
+        cluster.wait_until_ready().await;
+        let former = cluster.get_map().raft_groups[&GROUP][0];
+        let index = (0..NODE_COUNT).find(|&index| cluster.get_node_id(index) == former).unwrap();
+        cluster.cut_power(index);
         change_node(client, former, NodeChange::Drain).await.unwrap();
         sleep(Duration::from_secs(60)).await;
         let map = cluster.get_map();
-        let root_leader = map.raft_groups[&GroupId::ROOT][0];
-        let mut groups = map.raft_groups.iter().filter(|(_, hosts)| !hosts.contains(&root_leader));
-        let (&group, hosts) =
-            groups.find(|(group, _)| old_map.raft_groups[group].contains(&former)).unwrap();
-        let (network, machine) = (cluster.simulation.network.clone(), cluster.machines[5].clone());
+        let (root_leader, hosts) = (map.raft_groups[&GroupId::ROOT][0], &map.raft_groups[&GROUP]);
+        assert!(!hosts.contains(&root_leader) && !hosts.contains(&former), "{hosts:?}");
+        let (network, machine) =
+            (cluster.simulation.network.clone(), cluster.machines[index].clone());
         let set_blocked = |is_blocked| {
             for host in hosts {
                 network.set_link_blocked(machine.host(), &map.nodes[host].name, is_blocked);
             }
         };
         set_blocked(true);
-        cluster.start_nodes([5]).await;
+        cluster.start_nodes([index]).await;
         sleep(Duration::from_secs(30)).await;
-        assert!(cluster.list_replicas(client, 5).await.iter().any(|status| status.group == group));
+        assert!(
+            cluster.list_replicas(client, index).await.iter().any(|status| status.group == GROUP)
+        );
 
         set_blocked(false);
         wait_until_resolved(async || {
-            cluster.list_replicas(client, 5).await.first().map(|status| format!("{status:?}"))
+            cluster.list_replicas(client, index).await.first().map(|status| format!("{status:?}"))
         })
         .await;
+        file.append(" and more".into()).await.unwrap();
+        assert_eq!(read_text(&file).await.unwrap(), "data and more");
     });
 }
 

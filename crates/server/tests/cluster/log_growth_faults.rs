@@ -13,7 +13,7 @@ use crate::log_growth::{
     begin_formation, create_files, fill_index, list_groups, run_with_groups, wait_for_group_count,
     wait_for_no_pieces,
 };
-use crate::recovery::list_node_ids;
+use crate::recovery::{list_node_ids, wait_until_fully_redundant};
 
 /// The times after its start at which a formation is interrupted. The last follows its end.
 const DELAYS_MS: [u64; 7] = [0, 5, 50, 300, 500, 700, 2000];
@@ -148,4 +148,69 @@ fn a_root_survivor_that_missed_the_addition_of_a_group_keeps_the_group() {
         assert!(cluster.recover_groups(&client, &lost_nodes).await.contains(&GroupId::ROOT));
         verify_groups(cluster, 5).await;
     });
+}
+
+/// The only voter may be an outdated copy, from which the operator has recovered by mistake.
+#[test]
+fn the_pieces_of_an_abandoned_group_remain_while_the_root_group_has_one_voter() {
+    run_with_storage_nodes(async |cluster| {
+        let lost_nodes = restore_survivor_without_group(cluster).await;
+        sleep(Duration::from_secs(5)).await;
+        let measure_bytes = |cluster: &TestCluster| {
+            [3, 4, 5].map(|index| cluster.get_node(index).measure_usage().unwrap().group_bytes)
+        };
+        let expected = measure_bytes(cluster);
+        (3..6).for_each(|index| cluster.cut_power(index));
+        cluster.start_nodes([0]).await;
+        cluster.recover_groups(&cluster.connect_client().await, &lost_nodes).await;
+        cluster.start_nodes(3..6).await;
+        sleep(Duration::from_secs(60)).await;
+        assert_eq!(measure_bytes(cluster), expected);
+        cluster.start_nodes(1..3).await;
+        verify_groups(cluster, 1).await;
+    });
+}
+
+#[test]
+fn two_of_five_survivors_from_before_the_addition_of_a_group_recover_the_cluster() {
+    for restored_indexes in [&[0, 1][..], &[0], &[1]] {
+        let mut spec = create_spec(8);
+        (spec.settings.log_group_count, spec.settings.log_replicas) = (1, 5);
+        spec.settings.max_index_size = ByteSize::mib(1);
+        for (index, node) in spec.nodes.iter_mut().enumerate() {
+            node.roles = NodeRoles { log: index < 5, storage: index >= 5 };
+        }
+        run_unstarted(1, spec, async |cluster| {
+            cluster.max_log_group_count = 2;
+            cluster.start_nodes(0..8).await;
+            cluster.wait_until_ready().await;
+            let (client, lost_nodes) =
+                (cluster.connect_client().await, list_node_ids(cluster, &[2, 3, 4]));
+            let images = restored_indexes
+                .iter()
+                .map(|&index| (index, cluster.machines[index].disk().copy_files()));
+            let images = Vec::from_iter(images);
+            fill_index(&client, &client.create("/large", false).await.unwrap()).await;
+            wait_for_group_count(cluster, 2).await;
+            assert_eq!(list_groups(&create_files(&client, "late", 1).await), [GroupId(2)].into());
+            sleep(Duration::from_secs(1)).await;
+            (0..2).for_each(|index| cluster.cut_power(index));
+            (2..5).for_each(|index| cluster.wipe_node(index));
+            for (index, image) in images {
+                cluster.machines[index].disk().restore_files(image);
+            }
+            cluster.start_nodes(0..5).await;
+            let client = cluster.connect_client().await;
+            assert_eq!(cluster.recover_groups(&client, &lost_nodes).await, [0, 1, 2].map(GroupId));
+            let client = cluster.connect_client().await;
+            wait_until_fully_redundant(&client).await;
+            let has_intact_survivor = restored_indexes.len() == 1;
+            if has_intact_survivor {
+                assert_eq!(read_text(&client.open("/late0").await.unwrap()).await.unwrap(), "data");
+                client.remove("/late0").await.unwrap();
+                client.remove("/large").await.unwrap();
+            }
+            verify_groups(cluster, 2).await;
+        });
+    }
 }

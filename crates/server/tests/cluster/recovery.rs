@@ -230,6 +230,14 @@ fn a_restored_survivor_reuses_no_version() {
     }
 }
 
+pub async fn wait_until_fully_redundant(client: &Client) {
+    wait_until_resolved(async || {
+        let status = piecelog_admin::collect_cluster_status(client).await;
+        (!status.is_fully_redundant()).then(|| format!("{:?}", status.raft_groups))
+    })
+    .await;
+}
+
 /// Runs `test` while the only running log node is a volume snapshot of a sole voter, from before
 /// "/file" got 100,000 bytes of 1.
 fn run_with_copy_of_sole_voter(test: impl AsyncFnOnce(&mut TestCluster) + 'static) {
@@ -247,7 +255,10 @@ fn run_with_copy_of_sole_voter(test: impl AsyncFnOnce(&mut TestCluster) + 'stati
         let image = cluster.machines[0].disk().clone_device();
         cluster.start_nodes(1..3).await;
         cluster.wait_until_ready().await;
-        let file = cluster.connect_client().await.open("/file").await.unwrap();
+        let client = cluster.connect_client().await;
+        // Nodes 1 and 2 can resume without node 0 only once they have witnessed each other's disks.
+        wait_until_fully_redundant(&client).await;
+        let file = client.open("/file").await.unwrap();
         file.append(vec![1; 100_000].into()).await.unwrap();
 
         (0..3).for_each(|index| cluster.cut_power(index));

@@ -2,6 +2,7 @@
 //!
 //! No file refers to such a group, its hosts delete their replicas, and its ID is never used again.
 //! Only a linearizable answer of the root group proves that, because this node's map may be outdated.
+//! The root group gives it once a second voter has confirmed its state.
 
 use std::collections::BTreeSet;
 
