@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
+use itertools::iproduct;
 use piecelog_proto::{NodeId, RpcError};
 use piecelog_runtime::FileSystem;
 use piecelog_sim_platform::Disk;
@@ -97,14 +98,21 @@ async fn run_until_next_check(cluster: &Cluster) {
 #[test]
 fn the_loss_of_a_disk_that_ignored_its_flushes_is_reported_when_the_third_member_returns() {
     // The new leader has few entries, or has replaced them with a snapshot.
-    for later_count in [0, 1, 1000] {
-        run_cluster(0, async |cluster| {
+    for (seed, later_count) in iproduct!(0..4, [0, 1, 1000]) {
+        run_cluster(seed, async |cluster| {
             lose_last_commit(cluster, Duration::from_millis(150)).await;
             cluster.wait_for_leader().await;
             cluster.append_numbers(100..100 + later_count).await;
+            // The history of a node forks only when it learns of the new leader's first commit.
+            sleep(Duration::from_millis(300)).await;
             cluster.start_nodes(&[1]).await;
-            for _ in 0..1000 {
-                assert!(cluster.get_replica(1).require_undiverged_state().is_err());
+            for elapsed_ms in 0..1000 {
+                let replica = cluster.get_replica(1);
+                assert!(
+                    replica.require_undiverged_state().is_err(),
+                    "seed {seed}, later_count {later_count}, after {elapsed_ms} ms: {:?}",
+                    replica.get_status()
+                );
                 sleep(Duration::from_millis(1)).await;
             }
             check_divergence(cluster, 1, &[0, 1, 2, 3, 4, 5]).await;

@@ -126,19 +126,22 @@ async fn count_elections_during_pauses(cluster: &Cluster, mean_pause: Duration) 
 
 #[test]
 fn frequent_pauses_of_all_nodes_cause_few_elections() {
-    for mean_pause in [50, 100, 200].map(Duration::from_millis) {
+    // Pauses of 50 ms alone cause 1 to 7 elections, which is too few for a ratio.
+    for mean_pauses_ms in [&[50, 100][..], &[200]] {
         let [fixed_count, extended_count] = [false, true].map(|is_extended| {
-            let counts = (0..5).map(|seed| {
-                run_cluster(seed, async |cluster| {
-                    cluster.max_timeout_extension *= u32::from(is_extended);
-                    cluster.start_nodes(&FOUNDERS).await;
-                    count_elections_during_pauses(cluster, mean_pause).await
-                })
-            });
+            let counts =
+                itertools::iproduct!(0..5, mean_pauses_ms).map(|(seed, &mean_pause_ms)| {
+                    let mean_pause = Duration::from_millis(mean_pause_ms);
+                    run_cluster(seed, async |cluster| {
+                        cluster.max_timeout_extension *= u32::from(is_extended);
+                        cluster.start_nodes(&FOUNDERS).await;
+                        count_elections_during_pauses(cluster, mean_pause).await
+                    })
+                });
             counts.sum::<u64>()
         });
         println!(
-            "{mean_pause:?}: {fixed_count} elections in 300 s, or {extended_count} with the extension"
+            "{mean_pauses_ms:?} ms: {fixed_count} elections, or {extended_count} with the extension"
         );
         assert!(4 * extended_count <= fixed_count);
     }

@@ -134,6 +134,41 @@ fn any_two_voters_may_be_down_or_lose_data() {
     }
 }
 
+/// The delays lie around `recovery_timeout`, so that exemptions begin and end during the recoveries.
+#[test]
+fn staggered_restarts_with_two_restored_disks_lose_no_commit() {
+    for seed in 0..12 {
+        run_five_voters(seed, async |cluster| {
+            let random = cluster.simulation.random.clone();
+            let choose_voter = || VOTERS[random.sample_range(0..VOTERS.len())];
+            let backups =
+                [choose_voter(), choose_voter()].map(|id| (id, cluster.get_disk(id).copy_files()));
+            cluster.cut_power(&[choose_voter(), choose_voter()]);
+            cluster.append_numbers(5..10).await;
+            cluster.cut_power(&VOTERS);
+            backups.into_iter().for_each(|(id, backup)| cluster.get_disk(id).restore_files(backup));
+            for _ in 0..16 {
+                let id = choose_voter();
+                cluster.cut_power(&[id]);
+                if random.sample_range(0..4) > 0 {
+                    cluster.start_nodes(&[id]).await;
+                }
+                sleep(Duration::from_millis(random.sample_range(0..1200))).await;
+                if let Some(leader) = cluster.find_leader() {
+                    let replica = cluster.get_replica(leader);
+                    if replica.wait_for_read_barrier().await.is_ok() {
+                        assert_eq!(replica.read_state().0, Vec::from_iter(0..10), "seed {seed}");
+                    }
+                }
+            }
+            let stopped = VOTERS.into_iter().filter(|id| !cluster.nodes.contains_key(id));
+            cluster.start_nodes(&Vec::from_iter(stopped)).await;
+            cluster.append_numbers(10..11).await;
+            cluster.wait_for_numbers(&VOTERS, 11).await;
+        });
+    }
+}
+
 #[test]
 fn two_restored_voters_wait_for_the_third_with_the_lost_commits() {
     run_five_voters(0, async |cluster| {

@@ -71,7 +71,9 @@ pub async fn start_node<S: StateMachine + Default>(
     };
     let consensus_loop =
         environment.clone().bind_to_event_loop(environment.get_consensus_loop_index());
-    let pool = ConnectionPool::new(consensus_loop, &access, PoolOptions::default());
+    // Without `sender`, the pool has the reconnect delay of a client, which exceeds `recovery_timeout`.
+    let pool_options = PoolOptions { sender: map.get_endpoint(id), ..PoolOptions::default() };
+    let pool = ConnectionPool::new(consensus_loop, &access, pool_options);
     let peers = ClusterRouter::new(pool.map_err(io::Error::other)?);
     let name = map.nodes[&id].name.clone();
     peers.install_map(Arc::new(map));
