@@ -34,6 +34,18 @@ All three targets are missed. D1, the highest rate with a p99 of at most 10 ms, 
 The release met that limit at 15,000/s in two of six runs. D2 rose by 12% on A (target: 75,000/s), and D3 halved (target: 400 µs). The median latency rose by
 0.4 to 0.7 ms. B had more steal time, so the two commits of format 4 cannot be ranked.
 
+## With paced polling, sites, tokens and quotas
+
+A third VM alternated ef832a1e and 2a27cee0, without link-time optimization, by the same command with `--warmup 5s`. The first pair had up to 13% steal time.
+
+| | ef832a1e | 2a27cee0 |
+|---|---|---|
+| D2: peak writes/s | 23,338, 34,321, 34,878 | 30,678, 35,440, 36,843 |
+| Read p99 at the peak, ms | 110, 37, 37 | 90, 68, 35 |
+| D3: server CPU per write at 15,000/s, µs | 747, 677, 651 | 665, 623, 615 |
+| Client CPU per write, µs | 421, 424, 406 | 388, 365, 365 |
+| p99 at 15,000/s, ms | 15.8, 9.2, 8.0 | 8.8, 7.4, 7.3 |
+
 ## One client's cached scan
 
 On A, `piecelog get PATH - >/dev/null` read 128 MiB from six nodes; a run is the median of seven. Steal time was at most 0.1%. The fragmented file came from
