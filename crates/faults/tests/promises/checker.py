@@ -777,6 +777,17 @@ def is_error_explained(call, calls, events):
         return follows_fault(
             lambda event: event["target"] == role or "log" in str(event["target"]), 2
         )
+    if error == "EIO" and "descriptor" in call:
+        # An outage can block a call from before the loss of a buffer, and so delay its report.
+        ends = [
+            other["end"]
+            for event in events
+            if event["target"] == role and is_buffer_loss_allowed(event)
+            for other in calls
+            if other["role"] == role and other["start"] < event["end"] < other["end"]
+        ]
+        if any(end < call["start"] < end + 10 for end in ends):
+            return True
     return (
         error in ("EIO", "ESTALE")
         and "descriptor" in call

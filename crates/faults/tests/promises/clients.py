@@ -262,8 +262,18 @@ class VersionedFile:
             self.read_pin(rng.choice(self.pins))
 
 
+def open_despite_faults(path):
+    """The short timeout of the minority client can elapse during its start."""
+    while True:
+        with contextlib.suppress(piecelog.UnavailableError):
+            return client.open(path)
+
+
 def run_hot_files(rng):
-    files = [VersionedFile(rng, path, cell_count) for path, cell_count in HOT_FILES.items()]
+    files = [
+        VersionedFile(rng, path, cell_count, open_despite_faults(path))
+        for path, cell_count in HOT_FILES.items()
+    ]
     while is_running():
         file, choice = rng.choices(files, [3, 2, 1])[0], rng.random()
         if choice < 0.5:
