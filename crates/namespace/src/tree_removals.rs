@@ -89,10 +89,13 @@ impl Namespace {
             if leaf.is_none() && !pending_inodes.is_empty() {
                 break;
             }
-            // A directory with tags cannot be removed, so it keeps its entries too.
             let parent = leaf
                 .map(|leaf| leaf.directory)
                 .filter(|&id| checked_parent.replace(id) != Some(id));
+            if let Some(parent) = parent {
+                self.check_listings(directory.id, parent, options)?;
+            }
+            // A directory with tags cannot be removed, so it keeps its entries too.
             for id in parent.into_iter().flat_map(|id| self.tree.iter_directories(id)) {
                 let entry = self.tree.get_entry(id).expect("the directory is not the root");
                 self.protect_tagged_trees(&self.build_removal(entry)?)?;
@@ -120,6 +123,25 @@ impl Namespace {
             }
         }
         Ok(Some(ChangeProgress::RemovingTree))
+    }
+
+    /// Fails unless the caller may list each directory from `top` down to `parent`. It must precede
+    /// every error that names an entry of those directories.
+    fn check_listings(&self, top: InodeId, parent: InodeId, options: &ChangeOptions) -> Result<()> {
+        let Some(scope) = options.caller.as_ref().and_then(|caller| caller.scope.as_ref()) else {
+            return Ok(());
+        };
+        let mut scoped = self.tree.restrict(scope);
+        let descendants = self.tree.iter_directories(parent).take_while(|&id| id != top);
+        let mut directories = Vec::from_iter(descendants.chain([top])).into_iter().rev();
+        match directories.find(|&id| !scoped.is_listable(&self.tree.get_existing_inode(id))) {
+            None => Ok(()),
+            Some(id) => {
+                let entry = self.tree.get_entry(id).expect("the directory is not the root");
+                let path = self.tree.build_path(entry);
+                Err(format_error!(PermissionDenied, "the token may not list {path:?}"))
+            }
+        }
     }
 
     /// Names `entry` by its path, for the message of an error, unless that is too long.

@@ -180,3 +180,61 @@ fn a_new_mode_binds_new_clients_at_once_and_running_ones_within_5_seconds() {
         assert_denied(mount.open("/sentinel").await.unwrap().write(0, "x".into()).await);
     });
 }
+
+async fn create_tagged_file(client: &Client, path: &str, text: &'static str) {
+    let tag = NewTag { name: "final".into(), ttl: None, replace: false };
+    create_file(client, path, text).await.add_tag(tag, VersionSelector::Latest).await.unwrap();
+}
+
+async fn list_trashed_paths(client: &Client) -> Vec<String> {
+    client.list_trash("/").await.unwrap().into_iter().map(|entry| entry.path).collect()
+}
+
+#[test]
+fn the_trash_gives_a_user_no_file_that_its_path_did_not() {
+    run_cluster(3, async |cluster, admin| {
+        create_shared_directory(admin, 0o775).await;
+        let alice = connect_restricted(cluster, admin, &[], ALICE).await;
+        let bob = connect_restricted(cluster, admin, &[], BOB).await;
+        for path in ["/shared/public", "/shared/private/file"] {
+            create_tagged_file(&alice, path, "alice").await;
+        }
+        set_attributes(&alice, "/shared/private/file", Some(0o666), None).await.unwrap();
+        set_attributes(&alice, "/shared/private", Some(0o700), None).await.unwrap();
+        let file = alice.open("/shared/private/file").await.unwrap().key();
+        alice.remove("/shared/public").await.unwrap();
+        alice.remove_tree("/shared/private").await.unwrap();
+
+        assert_eq!(list_trashed_paths(&bob).await, ["/shared/public"]);
+        assert_denied(bob.restore_from_trash("/shared/public", None, None).await);
+        let target = Location::parse("/shared/taken").unwrap();
+        assert_denied(bob.change_namespace(NamespaceChange::RestoreFile { file, target }).await);
+        assert_denied(read_text(&bob.attach_file(file, 0)).await);
+        assert_denied(alice.restore_from_trash("/shared/public", Some("/public"), None).await);
+        assert_denied(alice.empty_trash("/shared").await);
+
+        assert_eq!(alice.restore_from_trash("/shared", None, None).await.unwrap().len(), 2);
+        assert_eq!(get_attributes(&alice, "/shared/private").await, (0o700, 1001, 100));
+        assert_eq!(read_text(&alice.attach_file(file, 0)).await.unwrap(), "alice");
+        assert_denied(read_text(&bob.attach_file(file, 0)).await);
+    });
+}
+
+#[test]
+fn the_removal_of_a_tree_stops_at_an_entry_that_the_user_may_not_remove() {
+    run_cluster(3, async |cluster, admin| {
+        create_shared_directory(admin, 0o775).await;
+        let alice = connect_restricted(cluster, admin, &[], ALICE).await;
+        let bob = connect_restricted(cluster, admin, &[], BOB).await;
+        create_file(&alice, "/shared/run/alice/file", "alice").await;
+        for mode in [0o755, 0o1777, 0o766, 0o733, 0o700] {
+            set_attributes(&alice, "/shared/run/alice", Some(mode), None).await.unwrap();
+            let error = bob.remove_tree("/shared/run").await.unwrap_err();
+            let reveals_name = mode & 0o004 == 0 && error.message.contains("alice/file");
+            assert!(!reveals_name, "{error}");
+            assert_denied(Err::<(), _>(error));
+            alice.lookup("/shared/run/alice/file").await.unwrap();
+        }
+        alice.remove_tree("/shared/run").await.unwrap();
+    });
+}
