@@ -12,7 +12,7 @@ use futures::{StreamExt, stream};
 
 use crate::content::Source;
 use crate::pass::{MAX_CONCURRENT_INODES, Pass};
-use crate::tree::{Identity, Node, Tree, is_within, list_ancestors, split_path};
+use crate::tree::{Identity, Node, Tree, is_within, join_path, list_ancestors, split_path};
 
 pub const OVERWRITE_HINT: &str = "use --overwrite to replace it";
 
@@ -48,6 +48,10 @@ pub struct Staging<'a> {
 pub trait Mirror {
     /// Returns the relative path to which a temporary name is appended.
     fn get_temporary_prefix(&self) -> String;
+
+    /// Returns the directory that has the temporary entries for `path`. Renames and links work only
+    /// between paths with the same result.
+    fn find_staging_directory<'a>(&self, path: &'a str) -> &'a str;
 
     async fn create_directory(&self, path: &str) -> Result<()>;
 
@@ -100,7 +104,7 @@ pub async fn update_mirror(
     removals: Removals<'_>,
 ) -> BTreeSet<Identity> {
     let prefix = format!("{}{:016x}-", mirror.get_temporary_prefix(), pass.hash_source_name());
-    let is_temporary = |path: &String, _: &mut Entry| path.starts_with(&prefix);
+    let is_temporary = |path: &String, _: &mut Entry| parse_temporary_path(path, &prefix).is_some();
     let temporary_entries = entries.extract_if(.., is_temporary).collect();
     let mut update = Update {
         pass,
@@ -125,12 +129,18 @@ pub async fn update_mirror(
     update.failed
 }
 
+/// Returns the identity in `path`, if that is a temporary path with `prefix`.
+fn parse_temporary_path<'a>(path: &'a str, prefix: &str) -> Option<&'a str> {
+    let name = path.strip_prefix(prefix).or_else(|| split_path(path).1.strip_prefix(prefix))?;
+    name.split('.').next()
+}
+
 struct Update<'a> {
     pass: &'a Pass,
     tree: &'a Tree,
     mirror: &'a dyn Mirror,
     removals: Removals<'a>,
-    /// The start of each temporary path of this source.
+    /// The start of each temporary path of this source, below its staging directory.
     prefix: String,
     entries: BTreeMap<String, Entry>,
     temporary_entries: BTreeMap<String, Entry>,
@@ -143,13 +153,24 @@ struct Update<'a> {
 }
 
 impl<'a> Update<'a> {
-    fn get_temporary_path(&self, identity: Identity, purpose: &str) -> String {
-        format!("{}{identity}.{purpose}.{:016x}", self.prefix, self.pass.nonce)
+    fn build_path_prefix(&self, path: &str, identity: Identity, purpose: &str) -> String {
+        let directory = self.mirror.find_staging_directory(path);
+        join_path(directory, &format!("{}{identity}.{purpose}.", self.prefix))
+    }
+
+    /// Returns a path that can be renamed to `path`, or linked from it.
+    fn get_temporary_path(&self, path: &str, identity: Identity, purpose: &str) -> String {
+        format!("{}{:016x}", self.build_path_prefix(path, identity, purpose), self.pass.nonce)
     }
 
     /// Returns a path that [`Self::get_temporary_path`] has given to any pass.
-    fn find_temporary_path(&self, identity: Identity, purpose: &str) -> Option<&String> {
-        let prefix = format!("{}{identity}.{purpose}.", self.prefix);
+    fn find_temporary_path(
+        &self,
+        path: &str,
+        identity: Identity,
+        purpose: &str,
+    ) -> Option<&String> {
+        let prefix = self.build_path_prefix(path, identity, purpose);
         let (path, _) = self.temporary_entries.range(prefix.clone()..).next()?;
         path.starts_with(&prefix).then_some(path)
     }
@@ -175,22 +196,25 @@ impl<'a> Update<'a> {
             let Some(identity) = entry.origin.filter(|_| !entry.is_directory) else { continue };
             if self.tree.entries.get(path) == Some(&identity) {
                 self.copies.insert(identity, (path.clone(), *entry));
-            } else if Some(path) == self.find_temporary_path(identity, "moved") {
+            } else if Some(path) == self.find_temporary_path(path, identity, "moved") {
                 moved.insert(identity, (path, *entry));
-            } else if !path.starts_with(&self.prefix) {
+            } else if !self.temporary_entries.contains_key(path) {
                 moved.entry(identity).or_insert((path, *entry));
             }
         }
-        moved.retain(|identity, (_, entry)| {
-            (self.paths.contains_key(identity) || self.is_deferred(*identity))
+        moved.retain(|identity, (path, entry)| {
+            let directory = self.mirror.find_staging_directory(path);
+            let can_link =
+                |paths: &Vec<&str>| self.mirror.find_staging_directory(paths[0]) == directory;
+            (self.paths.get(identity).is_some_and(can_link) || self.is_deferred(*identity))
                 && !self.copies.contains_key(identity)
                 && self.may_replace(entry)
         });
         let link_copy = async |(identity, (path, entry)): (Identity, (&String, Entry))| {
-            if path.starts_with(&self.prefix) {
+            if self.temporary_entries.contains_key(path) {
                 return (identity, Some((path.clone(), entry)));
             }
-            let link_path = self.get_temporary_path(identity, "moved");
+            let link_path = self.get_temporary_path(path, identity, "moved");
             let result = self.mirror.create_link(path, &link_path).await;
             (identity, self.pass.check_result(path, result).map(|()| (link_path, entry)))
         };
@@ -315,8 +339,8 @@ impl<'a> Update<'a> {
         }
         let copy = self.copies.get(&identity).map(|(path, entry)| (path.as_str(), entry));
         let (node, staging_path) =
-            (&self.tree.nodes[&identity], self.get_temporary_path(identity, "new"));
-        let earlier_path = self.find_temporary_path(identity, "new");
+            (&self.tree.nodes[&identity], self.get_temporary_path(paths[0], identity, "new"));
+        let earlier_path = self.find_temporary_path(paths[0], identity, "new");
         if let Some(earlier_path) = earlier_path {
             self.mirror.rename_entry(earlier_path, &staging_path, None).await?;
         }
@@ -334,7 +358,7 @@ impl<'a> Update<'a> {
                 (paths[0], None, &paths[1..])
             }
         };
-        let link_path = self.get_temporary_path(identity, "link");
+        let link_path = self.get_temporary_path(linked_path, identity, "link");
         for &path in other_paths {
             let replaced = self.entries.get(path);
             if replaced.is_none_or(|entry| Some(entry.inode) != inode) {
@@ -348,7 +372,7 @@ impl<'a> Update<'a> {
     /// Keeps the entries from which the copy of a failed or deferred inode can resume.
     async fn remove_temporary_entries(&self) {
         let remove_entry = async |path: &String| {
-            let identity = path[self.prefix.len()..].split('.').next().unwrap_or_default();
+            let identity = parse_temporary_path(path, &self.prefix).unwrap_or_default();
             let is_needed =
                 |identity| self.failed.contains(&identity) || self.is_deferred(identity);
             if !Identity::try_from(identity.to_owned()).is_ok_and(is_needed) {

@@ -254,6 +254,10 @@ impl Mirror for LocalMirror<'_> {
         format!("{RESERVED_NAME}/{STAGING_DIRECTORY_NAME}/")
     }
 
+    fn find_staging_directory<'a>(&self, _: &'a str) -> &'a str {
+        ""
+    }
+
     async fn create_directory(&self, path: &str) -> Result<()> {
         self.run_in_parent(path, |parent, name| Ok(mkdirat(parent, name, Mode::RWXU)?)).await
     }

@@ -2,11 +2,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use piecelog_client::{Client, Inode, InodeId};
 use piecelog_proto::codec;
 use piecelog_proto::namespace::{ExtendedAttributeChange, NamespaceChange};
+use piecelog_rpc::TokenClaims;
 use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_64;
 
@@ -53,9 +54,22 @@ impl Marker {
         let result = set_extended_attribute(client, self.inode, MARKER_NAME, value).await;
         result.with_context(|| {
             let tag_count = self.tags.len();
-            format!("cannot set {MARKER_NAME}, which needs a token without a user ID and room for {tag_count} tags")
+            format!("cannot set {MARKER_NAME}, which needs room for {tag_count} tags")
         })
     }
+}
+
+/// Fails if the token of `client` may not set a marker. Users may not, since they could forge one.
+pub fn check_token(client: &Client) -> Result<()> {
+    let claims = TokenClaims::decode_unverified(&client.router().pool().get_access().token);
+    let user = claims.as_ref().and_then(|claims| claims.get_scope()?.user.as_ref());
+    let user_id = user.map_or(0, |user| user.user_id);
+    ensure!(
+        user_id == 0,
+        "the token has the user ID {user_id}, so it may not set {MARKER_NAME}; create one with \
+         --path and without --uid"
+    );
+    Ok(())
 }
 
 pub fn hash_tag_name(name: &str) -> u32 {

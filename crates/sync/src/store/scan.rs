@@ -10,6 +10,7 @@ use piecelog_client::{
     WatchResult,
 };
 use piecelog_proto::namespace::{InodeDetails, WatchNamespace};
+use piecelog_proto::quota::ListQuotas;
 use tokio::time::Instant;
 
 use crate::pass::{MAX_CONCURRENT_INODES, Pass};
@@ -57,6 +58,14 @@ pub async fn list_entries(
         }
     }
     Ok(entries)
+}
+
+/// Returns the directories above and below `top` that have a quota.
+pub async fn list_quota_directories(client: &Client, top: InodeId) -> Result<BTreeSet<InodeId>> {
+    let request = ListQuotas { location: top.into(), includes_descendants: true };
+    let deadline = Instant::now() + client.options().timeout;
+    let quotas = client.router().call_group(GroupId::ROOT, &request, deadline).await;
+    Ok(quotas.map_err(Error::from)?.into_iter().map(|quota| quota.directory).collect())
 }
 
 /// Returns whether `entries`, listed after `revision`, lack an older inode that has moved between

@@ -1,6 +1,6 @@
 //! Writes a tree to a store. The state of each copy is in its [`Marker`].
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result, bail, ensure};
 use async_trait::async_trait;
@@ -13,8 +13,8 @@ use piecelog_proto::path::SYNC_NAME_PREFIX;
 
 use super::directory_tags::{Replay, list_directory_tags, remove_obsolete_tags};
 use super::file::FileUpdate;
-use super::marker::{MARKER_NAME, Marker, set_extended_attribute};
-use super::scan::{InodeState, fetch_state, fetch_states, list_entries};
+use super::marker::{MARKER_NAME, Marker, check_token, set_extended_attribute};
+use super::scan::{InodeState, fetch_state, fetch_states, list_entries, list_quota_directories};
 use super::writer::FileCopy;
 use super::{locate_entry, look_up_directory};
 use crate::content::{Source, Target};
@@ -22,6 +22,7 @@ use crate::mirror::{Entry, Mirror, Removals, Staging, update_mirror};
 use crate::pass::Pass;
 use crate::tree::{
     Attributes, FileState, Identity, Kind, Node, Tags, Tree, is_reserved_name, is_within,
+    list_ancestors, split_path,
 };
 
 pub struct StoreTarget {
@@ -33,6 +34,7 @@ pub struct StoreTarget {
 impl Target for StoreTarget {
     async fn apply_tree(&self, pass: &Pass, source: &dyn Source, tree: &Tree) -> Result<()> {
         let client = &self.client;
+        check_token(client)?;
         if client.lookup(&self.path).await.is_err_and(|error| error.kind == ErrorKind::NotFound) {
             let result = client.create_directory(&self.path, true).await;
             result.with_context(|| format!("cannot create directory {:?}", self.path))?;
@@ -60,6 +62,7 @@ pub struct StoreMirror<'a> {
     /// The entries at the time of the scan, and the states of those that may have a marker.
     inodes: BTreeMap<String, Inode>,
     states: BTreeMap<Identity, InodeState>,
+    quota_directories: BTreeSet<InodeId>,
 }
 
 fn get_identity(inode: InodeId) -> Identity {
@@ -77,11 +80,13 @@ impl<'a> StoreMirror<'a> {
         let is_related = |path: &str| is_within(path, directory) || is_within(directory, path);
         let inodes = list_entries(pass, client, top, async |path, _| Ok(is_related(path))).await?;
         let marked = inodes.iter().filter(|(path, inode)| {
-            inode.has_extended_attributes && (is_related(path) || is_reserved_name(path))
+            inode.has_extended_attributes
+                && (is_related(path) || is_reserved_name(split_path(path).1))
         });
         let states = fetch_states(pass, client, marked).await?;
         let states = states.into_iter().map(|(id, state)| (get_identity(id), state)).collect();
-        Ok(Self { pass, client, top, removes_tags: false, states, inodes })
+        let quota_directories = list_quota_directories(client, top).await?;
+        Ok(Self { pass, client, top, removes_tags: false, states, inodes, quota_directories })
     }
 
     pub fn list_entries(&self) -> BTreeMap<String, Entry> {
@@ -228,6 +233,12 @@ impl<'a> StoreMirror<'a> {
 impl Mirror for StoreMirror<'_> {
     fn get_temporary_prefix(&self) -> String {
         SYNC_NAME_PREFIX.to_owned()
+    }
+
+    fn find_staging_directory<'a>(&self, path: &'a str) -> &'a str {
+        let has_quota = |inode: &Inode| self.quota_directories.contains(&inode.id);
+        let mut directories = list_ancestors(path).skip(1);
+        directories.find(|&path| self.inodes.get(path).is_some_and(has_quota)).unwrap_or_default()
     }
 
     async fn create_directory(&self, path: &str) -> Result<()> {
