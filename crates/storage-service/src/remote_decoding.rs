@@ -89,11 +89,16 @@ pub async fn fetch_rebuilt_shards(
                 (RebuildShards { origin, storage_group, slot, pieces }, Instant::now());
             let result = call_for_parts(node, decoder, origin, &request, &request.pieces).await;
             let answer_count = result.as_ref().map_or(0, |transfer| transfer.results.len());
+            let has_other_pieces = !queue.lock().is_empty();
             queue.lock().extend(&request.pieces[answer_count..]);
             failures.record_result(decoder, answer_count > 0);
             // Decoding here would take four times the rate, while more urgent work is waiting.
             if matches!(result, Err(RpcError::Overloaded)) {
                 sleep_until(start_time + MIN_RETRY_INTERVAL).await;
+                // The overload may end long before the batch. Only its last pieces are left to the others.
+                if has_other_pieces {
+                    continue;
+                }
                 break;
             }
             let Some(transfer) = result.ok().filter(|_| answer_count > 0) else { return Ok(false) };
