@@ -5,10 +5,11 @@ use std::time::Duration;
 use piecelog_admin::{ClusterStatus, Health, SiteState, collect_cluster_status, verify_path};
 use piecelog_client::{Bytes, Client, ClientOptions, File};
 use piecelog_proto::ErrorKind;
-use piecelog_proto::cluster::{NodeRoles, RedundancyScheme};
+use piecelog_proto::cluster::{ClusterMap, NodeRoles, RedundancyScheme};
 use piecelog_proto::membership::NodeChange;
 use piecelog_proto::storage::StorageStatus;
 use piecelog_rpc::ClusterAccess;
+use piecelog_server::ClusterSpec;
 use tokio::time::{Instant, sleep};
 
 use crate::fixture::{TestCluster, change_node, create_spec, run_unstarted, wait_until_resolved};
@@ -49,8 +50,11 @@ fn run_halls(
     has_sites: bool,
     scenario: impl AsyncFnOnce(&mut TestCluster, &Client, &File),
 ) {
-    let node_count = 3 + 2 * storage_count;
-    let mut spec = create_spec(node_count);
+    run_spec(create_hall_spec(storage_count, has_sites), scenario);
+}
+
+fn create_hall_spec(storage_count: usize, has_sites: bool) -> ClusterSpec {
+    let mut spec = create_spec(3 + 2 * storage_count);
     spec.settings.log_group_count = 2;
     for (index, node) in spec.nodes.iter_mut().enumerate() {
         node.roles = NodeRoles { log: index < 3, storage: index >= 3 };
@@ -59,8 +63,12 @@ fn run_halls(
         // A returning hall then needs several seconds.
         node.limits.repair_rate = Some(bytesize::ByteSize::kib(128));
     }
+    spec
+}
+
+fn run_spec(spec: ClusterSpec, scenario: impl AsyncFnOnce(&mut TestCluster, &Client, &File)) {
     run_unstarted(1, spec, async |cluster| {
-        cluster.start_nodes(0..node_count).await;
+        cluster.start_nodes(0..cluster.configs.nodes.len()).await;
         cluster.wait_until_ready().await;
         let client = cluster.connect_client().await;
         let file = client.create("/grid", false).await.unwrap();
@@ -244,5 +252,102 @@ fn a_storage_node_without_a_site_cannot_join() {
         cluster.configs.nodes[index].site = Some(SITES[0].into());
         cluster.start_nodes([index]).await;
         cluster.wait_for_map(|map| map.nodes.len() > node_count).await;
+    });
+}
+
+#[test]
+fn data_that_is_rewritten_during_an_exclusion_reaches_a_returning_hall_with_a_wiped_node() {
+    for storage_count in [2, 3, 6] {
+        let mut spec = create_hall_spec(storage_count, true);
+        (spec.settings.retention, spec.settings.history_size) = Default::default();
+        spec.settings.seal_after = Duration::from_secs(10);
+        spec.nodes.iter_mut().for_each(|node| node.limits.compaction_rate = None);
+        run_spec(spec, async |cluster, client, _| {
+            let access = cluster.configs.client.clone();
+            let writer = Client::connect(cluster.environment.clone(), access, Default::default());
+            let file = writer.await.unwrap().create("/overwritten", false).await.unwrap();
+            let mut expected = vec![0; 1 << 19];
+            // The shorter writes are inline.
+            let mut overwrite_ranges = async |steps: std::ops::Range<usize>| {
+                for step in steps {
+                    let (offset, length) = (step * 7919 % 400_000, [300, 5000, 40_000][step % 3]);
+                    file.write(offset as u64, vec![step as u8; length].into()).await.unwrap();
+                    expected[offset..][..length].fill(step as u8);
+                }
+            };
+            file.write(0, vec![0; 1 << 19].into()).await.unwrap();
+            overwrite_ranges(0..100).await;
+            cut_site_power(cluster, "hall-a");
+            overwrite_ranges(100..200).await;
+            sleep(Duration::from_secs(60)).await;
+            overwrite_ranges(200..220).await;
+            cluster.wipe_node(3);
+            start_site(cluster, "hall-a").await;
+            wait_for_status(client, |status| status.sites[0].state != SiteState::Excluded).await;
+            overwrite_ranges(220..240).await;
+            cluster.wait_for_map(|map| !map.is_site_incomplete("hall-a")).await;
+
+            cut_site_power(cluster, "hall-b");
+            assert!(file.read(0, 1 << 19).await.unwrap().data == expected);
+            assert_content(&cluster.connect_client().await, 1).await;
+        });
+    }
+}
+
+#[test]
+fn clients_with_the_map_of_an_exclusion_use_both_halls_after_the_return() {
+    for storage_count in [2, 3, 6] {
+        run_halls(storage_count, true, async |cluster, client, file| {
+            cut_site_power(cluster, "hall-a");
+            append_batch(file, 1).await;
+            let (reader, writer) = (cluster.connect_client().await, cluster.connect_client().await);
+            let file = writer.open("/grid").await.unwrap();
+            start_site(cluster, "hall-a").await;
+            wait_until_redundant(client).await;
+            append_batch(&file, 2).await;
+            cut_site_power(cluster, "hall-b");
+            assert_content(&reader, 3).await;
+        });
+    }
+}
+
+#[test]
+fn the_remaining_hall_rebuilds_a_lost_node_and_survives_the_loss_of_another() {
+    run_halls(4, true, async |cluster, client, file| {
+        cut_site_power(cluster, "hall-a");
+        append_batch(file, 1).await;
+        let is_complete =
+            |map: &ClusterMap| map.storage_groups.values().all(|group| group.previous.is_empty());
+        cluster.wait_for_map(is_complete).await;
+        let node = cluster.get_node_id(4);
+        cluster.wipe_node(4);
+        append_batch(file, 2).await;
+        cluster.wait_for_map(|map| map.count_groups(node) == 0 && is_complete(map)).await;
+        cluster.wipe_node(6);
+        append_batch(file, 3).await;
+        assert_content(client, 4).await;
+    });
+}
+
+#[test]
+fn the_destruction_of_the_only_complete_hall_is_reported() {
+    run_halls(3, true, async |cluster, client, file| {
+        cut_site_power(cluster, "hall-a");
+        for index in 1..12 {
+            append_batch(file, index).await;
+        }
+        list_site_indexes(cluster, "hall-b").into_iter().for_each(|index| cluster.wipe_node(index));
+        start_site(cluster, "hall-a").await;
+        sleep(Duration::from_secs(10)).await;
+        start_site(cluster, "hall-b").await;
+        wait_for_status(client, |status| {
+            status.problems.iter().any(|text| text.contains("may have lost pieces"))
+        })
+        .await;
+        assert_eq!(file.read(0, u32::MAX.into()).await.unwrap_err().kind, ErrorKind::Unavailable);
+        assert!(
+            file.read(0, BATCH_BYTES as u64).await.unwrap().data == create_content(BATCH_BYTES)
+        );
+        append_batch(file, 12).await;
     });
 }
