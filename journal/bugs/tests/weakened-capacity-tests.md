@@ -108,6 +108,12 @@ symptom too, if no file is damaged. The test that must pass does not.
 Letting such moves use the last 5% down to 1% left 1 failure in the seeds 0 to 49. It was not kept: it does not end the failures, and it takes from all nodes the
 margin that keeps a nearly full cluster writable, which we had no time to test on real processes.
 
+## Still open: overhead that differs between small stores
+
+Both episodes still fail on some seeds, and any change of timing selects others. One of 24 seeds of `growth-of-small-stores` failed. In that and in one failure of
+`growth-under-load`, the emptiest node was full, so no move could help: it had 5.2% free at a utilization of 81% against 94%, and 0.9% free at 49% against 65%.
+The rest of such a store is neither pieces nor free. We suspect the headers and unused ends of segments of 64 KiB, but did not measure them. The checks are unchanged.
+
 ## Cost
 
 No format or message changed. Only disks below 256 MiB, or volumes below 8 MiB, are affected by the store's fix. Below 16 MiB, an open volume can hold more dead space than before.

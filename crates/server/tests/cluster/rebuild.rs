@@ -161,7 +161,7 @@ fn groups_that_have_lost_two_members_are_rebuilt_first() {
                 holders.all(|holder| !nodes.contains(&holder))
             };
             while !is_rebuilt(&cluster.get_map()) {
-                assert!(start_time.elapsed() < compute_repair_duration(lost_bytes) * 3 / 4);
+                assert!(start_time.elapsed() < compute_repair_duration(lost_bytes) * 2 / 3);
                 sleep(Duration::from_millis(100)).await;
             }
             start_time.elapsed()
