@@ -6,6 +6,7 @@ use piecelog_admin::{ClusterStatus, Health, SiteState, collect_cluster_status, v
 use piecelog_client::{Bytes, Client, ClientOptions, File};
 use piecelog_proto::ErrorKind;
 use piecelog_proto::cluster::{ClusterMap, NodeRoles, RedundancyScheme};
+use piecelog_proto::disks::{ListDisks, WriteCause};
 use piecelog_proto::membership::NodeChange;
 use piecelog_proto::storage::StorageStatus;
 use piecelog_rpc::ClusterAccess;
@@ -153,13 +154,19 @@ fn a_returning_hall_copies_only_what_it_missed_and_counts_only_afterwards() {
         let start_time = Instant::now();
         append_batch(file, 1).await;
         assert!(start_time.elapsed() < Duration::from_secs(2), "{:?}", start_time.elapsed());
+        // The first transfers precede the throttle, and would copy a single batch before the readmission.
+        for index in 2..9 {
+            append_batch(file, index).await;
+        }
+        let missed_bytes = 8 * BATCH_BYTES * 3 / 2;
         sleep(3 * old_map.settings.replacement_timeout).await;
         let status = collect_cluster_status(client).await;
         assert_eq!((status.health, status.sites[0].state), (Health::Degraded, SiteState::Excluded));
         assert!(!status.sites[1].is_loss_survivable && !status.sites[2].is_loss_survivable);
         // An attempt from before the exclusion may have left one piece.
         let stored_bytes = sum_site(&status, "hall-b", |storage| storage.piece_bytes) as usize;
-        assert!(stored_bytes <= 3 * BATCH_BYTES + 2 * PIECE_BYTES, "{stored_bytes}");
+        let max_bytes = BATCH_BYTES * 3 / 2 + missed_bytes + 2 * PIECE_BYTES;
+        assert!(stored_bytes <= max_bytes, "{stored_bytes}");
 
         start_site(cluster, "hall-a").await;
         wait_for_status(client, |status| status.sites[0].state == SiteState::Synchronizing).await;
@@ -173,16 +180,23 @@ fn a_returning_hall_copies_only_what_it_missed_and_counts_only_afterwards() {
         );
 
         start_site(cluster, "hall-b").await;
-        let status = wait_until_redundant(client).await;
-        // The failed append may have left one piece.
-        let copied_bytes = sum_site(&status, "hall-a", |storage| storage.put_bytes) as usize;
-        assert!((BATCH_BYTES..=2 * BATCH_BYTES).contains(&copied_bytes), "{copied_bytes}");
+        wait_until_redundant(client).await;
+        let mut copied_bytes = 0;
+        for index in list_site_indexes(cluster, "hall-a").into_iter().skip(1) {
+            let node = cluster.get_node_id(index);
+            let call = client.router().call_member(node, &ListDisks {}, Duration::from_secs(5));
+            let writes = call.await.unwrap().into_iter().flat_map(|disk| disk.written_bytes);
+            let repairs = writes.filter(|&(cause, _)| cause == WriteCause::Repair);
+            copied_bytes += repairs.map(|(_, byte_count)| byte_count as usize).sum::<usize>();
+        }
+        let expected = missed_bytes..=missed_bytes + BATCH_BYTES / 2;
+        assert!(expected.contains(&copied_bytes), "{copied_bytes}");
         for (id, group) in &old_map.storage_groups {
             assert_eq!(cluster.get_map().storage_groups[id].current.members, group.current.members);
         }
         cut_site_power(cluster, "hall-b");
-        append_batch(file, 2).await;
-        assert_content(client, 3).await;
+        append_batch(file, 9).await;
+        assert_content(client, 10).await;
     });
 }
 
