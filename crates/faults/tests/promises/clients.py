@@ -635,7 +635,9 @@ def run_replacements(rng):
             try:
                 assert os.fstat(descriptor).st_size == len(data)
             except OSError as error:
-                return {"error": "Fstat" + errno.errorcode[error.errno]}
+                # The error is a call of its own, so that the data is still checked.
+                failure = {"error": "Fstat" + errno.errorcode[error.errno]}
+                record_call("read", path, lambda _: failure, offset=0, length=None)
             return {"end": end, "data": data}
         finally:
             os.close(descriptor)

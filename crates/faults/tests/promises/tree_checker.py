@@ -74,8 +74,6 @@ def is_removal_error(call, calls):
     return call["error"] in (
         "VersionExpiredError",
         "VersionNotFoundError",
-        "NotFoundError",
-        "ENOENT",
         "ESTALE",
     ) and any(
         other["kind"] == "untag" and other["name"] in names and other["start"] < call["end"]
