@@ -67,3 +67,9 @@ A returning hall is needed for new writes before it has copied its backlog. The 
 - The model covers two changes with faults for mirrored copies (17 million states), and one exclusion for 2+1. Faults with mirrored codes did not finish in ten minutes, so
   only the simulator covers them.
 - Mirrored groups have no subsets, so a client connects to up to 56 storage nodes.
+
+## Open: a returning hall writes too much
+
+After missing 24 MiB, repair wrote 0.2 to 4 MiB more in six seeds, with or without the failed append that was first suspected. The stored bytes were exact.
+One excess was larger than all older data, so some pieces are written twice. The untested guess is that two transfers of one piece overlap, when the readmission
+starts a new epoch or two peers list it. `a_returning_hall_copies_only_what_it_missed` keeps its limit as an expected failure.
