@@ -1,4 +1,4 @@
-"""The introductory examples run as written, and the links between pages resolve."""
+"""The introductory examples run as written, the documented commands exist, and links resolve."""
 
 import re
 import subprocess
@@ -8,6 +8,7 @@ from pathlib import Path
 import pytest
 
 ROOT = Path(__file__).parents[1]
+MANUAL = [ROOT / "README.md", *sorted(ROOT.glob("docs/**/*.md"))]
 
 
 def find_example(page, prefix):
@@ -32,6 +33,21 @@ def test_python_example(private_cluster, page):
     subprocess.run(
         [sys.executable, "-c", script], env=private_cluster.get_environment(), check=True
     )
+
+
+@pytest.mark.parametrize("page", MANUAL, ids=lambda page: page.stem)
+def test_commands_and_options_exist(page):
+    text = page.read_text().replace("\\\n", "")
+    parts = text.split("```")
+    assert len(parts) % 2 == 1, "a code block is not closed"
+    code = parts[1::2] + re.findall(r"`([^`]+)`", "".join(parts[::2]))
+    pattern = r"(?:^ *|[|&] |\()piecelog ([a-z][a-z-]*)( [a-z][a-z-]*(?= |$))?([^|#&\n]*)"
+    for command, word, rest in re.findall(pattern, "\n".join(code), re.MULTILINE):
+        usage = subprocess.check_output(["piecelog", "help", command], text=True)
+        if word and "Commands:" in usage:
+            usage = subprocess.check_output(["piecelog", "help", command, word.strip()], text=True)
+        for option in re.findall(r" (--[a-z-]+)", rest):
+            assert re.search(f"{option}[ \n]", usage), (command, word, option)
 
 
 def test_links_resolve():

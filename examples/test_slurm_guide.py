@@ -7,9 +7,9 @@ from test_documentation import find_example
 SRUN = """#!/bin/bash -e
 for rank in 0 1 2 3; do SLURM_PROCID=$rank "$@"; done
 """
-# Each rank appends, so a restart that kept half a step would repeat bytes.
+# Each rank appends, so a restart that kept half a step would repeat bytes. Steps 1 and 2 fail once.
 MODEL = """#!/bin/bash -e
-if [[ $2 == 2 && $SLURM_PROCID == 2 ]] && mkdir failed; then exit 1; fi
+if [[ $2 != 3 && $SLURM_PROCID == 2 ]] && mkdir "failed-$2"; then exit 1; fi
 printf "$2" | piecelog append --create "$1/grid"
 """
 
@@ -28,7 +28,7 @@ def test_requeued_model_completes_the_cycle(cluster, client, directory, tmp_path
 
     products = start_job("products")
     try:
-        assert [start_job("model").wait() for _ in range(2)] == [1, 0]
+        assert [start_job("model").wait() for _ in range(3)] == [1, 1, 0]
         assert products.wait() == 0
     finally:
         products.kill()

@@ -37,6 +37,7 @@ Each entry has a problem, the options with their numbers, and the choice.
 - [fsspec: moves, patterns and readable writers](decisions/fsspec-paths-and-writers.md)
 - [Keeping HTTP range readers on one version](decisions/gateway.md)
 - [Idle files](decisions/idle-files.md)
+- [Invariants are asserted on both sides](decisions/invariant-assertions.md)
 - [Ranges need an immutable URL](decisions/immutable-range-urls.md)
 - [The audit log, and rates by caller](decisions/audit-and-load.md)
 - [Restricted tokens](decisions/restricted-tokens.md)
@@ -65,6 +66,7 @@ Each entry has a problem, the options with their numbers, and the choice.
 - [Scans and cold reads](decisions/read-path.md)
 - [Quotas](decisions/quotas.md)
 - [A recovery begins a new epoch](decisions/recovery-epochs.md)
+- [Reconciliation after a recovery](decisions/reconciliation.md)
 - [A full cluster keeps space for repair](decisions/repair-reserve.md)
 - [Keeping the tags of a replaced file](decisions/replaced-files.md), and [the trash](decisions/trash.md) that has replaced it
 - [Replicas prove their history and their state](decisions/replica-comparison.md)
@@ -88,15 +90,20 @@ Each entry has a problem, the options with their numbers, and the choice.
 
 ## Measurements
 
+- [The targets that format version 4 misses](measurements/missed-targets.md)
 - [The baseline](measurements/baseline.md)
 - [Figures of single components in format version 4](measurements/component-figures.md)
+- [The capacity targets on real processes](measurements/capacity.md)
+- [The factors of the sizing guide](measurements/sizing-factors.md)
 - [What the fixes of format version 3 cost](measurements/cost-of-fixes.md)
 - [Fuzzing](measurements/fuzzing.md)
+- [Methods, version checks and lines](measurements/code-size.md)
 - [Large clusters before format version 4](measurements/earlier-large-clusters.md)
 - [Performance before format version 4](measurements/earlier-performance.md)
 - [The data plane on separate machines](measurements/data-plane-on-machines.md)
 - [The full load](measurements/full-load.md)
 - [The speed of format version 4](measurements/format-4-speed.md)
+- [The mount beside GlusterFS](measurements/mount-beside-glusterfs.md)
 - [Scaling to 12,000 clients](measurements/scale.md)
 - [Where the time goes at full size](measurements/where-the-time-goes.md)
 - [The steady state of format version 1](measurements/segment-store-figures.md)

@@ -5,14 +5,11 @@ Build first: cargo build --release -p piecelog-cli -p piecelog-client --bins --e
 """
 
 import argparse
-import json
 import os
 import shutil
 import signal
-import subprocess
 import tempfile
 import time
-import tomllib
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
@@ -30,25 +27,8 @@ def list_log_nodes(cluster: Cluster) -> list[dict[str, Any]]:
     return cluster.list_nodes()[:LOG_NODE_COUNT]
 
 
-def query_cluster(cluster: Cluster, *arguments: str) -> Any:
-    command = cluster.build_client_command(*arguments)
-    return json.loads(subprocess.run(command, check=False, stdout=subprocess.PIPE).stdout)
-
-
-def write_node_access(cluster: Cluster) -> Path:
-    """Writes a client configuration with the node token, which commits of images require."""
-    text = (cluster.directory / "client.toml").read_text()
-    node_config = tomllib.loads(Path(list_log_nodes(cluster)[0]["config_file"]).read_text())
-    path = cluster.directory / "node-access.toml"
-    path.touch(0o600)
-    path.write_text(text.replace(tomllib.loads(text)["token"], node_config["cluster"]["token"]))
-    return path
-
-
-def fill_index(cluster: Cluster, *arguments: str) -> None:
-    program = Path(cluster.binary).parent / "examples" / "fill_index"
-    environment = os.environ | {"PIECELOG_CONFIG": str(write_node_access(cluster))}
-    subprocess.run([program, PATH, *arguments], check=True, env=environment)
+def fill_index(cluster: Cluster, write_count: int) -> None:
+    cluster.run_examples("fill_index", [["overwrite", PATH, write_count, 4096]])
 
 
 def describe_sizes(node: dict[str, Any]) -> str:
@@ -73,13 +53,13 @@ def kill_nodes(nodes: list[dict[str, Any]]) -> None:
 
 def measure_restart(label: str, cluster: Cluster) -> None:
     """Kills all log nodes, so that only a restarted one can answer."""
-    expected, nodes = query_cluster(cluster, "stat", PATH), list_log_nodes(cluster)
+    expected, nodes = cluster.query_report("stat", PATH), list_log_nodes(cluster)
     sizes = describe_sizes(nodes[0])
     kill_nodes(nodes)
     start_time = time.monotonic()
     with ThreadPoolExecutor() as executor:
         start = executor.submit(cluster.run_command, "up")
-        version = query_cluster(cluster, "stat", PATH)["version"]
+        version = cluster.query_report("stat", PATH)["version"]
         seconds = time.monotonic() - start_time
         start.result()
     assert version == expected["version"], f"version {version} differs from {expected}"
@@ -94,7 +74,7 @@ def measure_replacement(cluster: Cluster) -> None:
     cluster.run_command("up")
     while any(
         not group["caught_up_member_count"] == len(group["members"]) == LOG_NODE_COUNT
-        for group in query_cluster(cluster, "status")["raft_groups"]
+        for group in cluster.query_report("status")["raft_groups"]
     ):
         time.sleep(0.1)
     seconds = time.monotonic() - start_time
@@ -106,19 +86,19 @@ def measure_replacement(cluster: Cluster) -> None:
 def wait_for_pruning(cluster: Cluster) -> None:
     sizes: list[int] = []
     while len(sizes) < 8 or sizes[-1] != sizes[-8]:
-        sizes.append(query_cluster(cluster, "status")["space"]["retained_bytes"])
+        sizes.append(cluster.query_report("status")["space"]["retained_bytes"])
         time.sleep(1)
 
 
 def measure_cluster(cluster: Cluster, write_count: int) -> None:
-    fill_index(cluster, str(write_count))
+    fill_index(cluster, write_count)
     for _ in range(RESTART_COUNT):
         start_time = time.monotonic()
-        fill_index(cluster, str(ROUND_WRITE_COUNT))
+        fill_index(cluster, ROUND_WRITE_COUNT)
         print(f"{ROUND_WRITE_COUNT / (time.monotonic() - start_time):.0f} commits/s")
         measure_restart("fragmented", cluster)
     measure_replacement(cluster)
-    fill_index(cluster)
+    cluster.run_examples("fill_index", [["compact", PATH]], cluster.write_node_access())
     wait_for_pruning(cluster)
     measure_restart("compacted", cluster)
 

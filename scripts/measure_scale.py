@@ -15,14 +15,13 @@ import subprocess
 import sys
 import tempfile
 import time
-import urllib.request
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
-from measurement.cluster import Cluster
+from measurement.cluster import Cluster, fetch_metrics, measure_cpu_seconds
 
 Node = dict[str, Any]
 LOG_NODE_COUNT = 3
@@ -30,7 +29,6 @@ SAMPLED_STORAGE_NODE_COUNT = 27
 REQUEST_COUNTER = re.compile(r'^piecelog_requests_total\{method="(\w+)"\} (\d+)$', re.MULTILINE)
 # Omits the methods that a node serves less often than this, per second.
 MIN_PRINTED_RATE = 0.1
-OPENER = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
 
 @dataclass
@@ -44,14 +42,13 @@ class Sample:
 
 
 def sample_node(node: Node) -> Sample:
-    metrics = OPENER.open(f"http://{node['metrics_address']}/metrics").read().decode()
+    metrics = fetch_metrics(node)
     process = Path(f"/proc/{node['pid']}")
-    status = (process / "stat").read_text().rpartition(")")[2].split()
     _, resident_pages, shared_pages, *_ = map(int, (process / "statm").read_text().split())
     return Sample(
         role="log" if node["roles"]["log"] else "storage",
         time=time.monotonic(),
-        cpu_seconds=(int(status[11]) + int(status[12])) / os.sysconf("SC_CLK_TCK"),
+        cpu_seconds=measure_cpu_seconds(node["pid"]),
         anonymous_bytes=(resident_pages - shared_pages) * os.sysconf("SC_PAGE_SIZE"),
         descriptor_count=sum(1 for _ in os.scandir(process / "fd")),
         request_counts=Counter({name: int(n) for name, n in REQUEST_COUNTER.findall(metrics)}),
@@ -86,12 +83,6 @@ def measure_phase(label: str, nodes: list[Node], seconds: float) -> None:
         )
         methods = sorted(rates.items(), key=lambda item: -item[1])
         print("   ", *(f"{name} {rate:.1f}" for name, rate in methods if rate >= MIN_PRINTED_RATE))
-
-
-def run_probes(cluster: Cluster, file_count: int) -> None:
-    program = Path(cluster.binary).parent / "examples" / "scale_probes"
-    environment = os.environ | {"PIECELOG_CONFIG": str(cluster.directory / "client.toml")}
-    subprocess.run([program, str(file_count)], check=True, env=environment)
 
 
 def find_busiest_log_node(nodes: list[Node]) -> Node:
@@ -151,7 +142,7 @@ def main() -> int:
             nodes = cluster.list_nodes()
             del nodes[LOG_NODE_COUNT:-SAMPLED_STORAGE_NODE_COUNT]
             measure_phase("idle", nodes, arguments.phase_seconds)
-            run_probes(cluster, arguments.file_count)
+            cluster.run_examples("scale_probes", [[arguments.file_count]])
             return measure_load(cluster, nodes, arguments)
         finally:
             cluster.run_command("down")

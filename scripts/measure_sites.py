@@ -3,7 +3,8 @@
 
 `traffic` reports the write latency, the bytes on disk and the bytes between the halls. `outage` cuts
 the hall of the root leader off, and restores it. It reports the longest write of the load in the
-other hall, and checks histories that are recorded in both. The result is one line of JSON.
+other hall, and checks histories that are recorded in both. `sealed` reports the space of the files
+of the load once they are sealed. The result is one line of JSON.
 """
 
 import argparse
@@ -30,6 +31,8 @@ MTU_BYTES = 60000
 TUNSETIFF = 0x400454CA
 IFF_TUN, IFF_NO_PI = 0x1, 0x1000
 WAIT_TIMEOUT_SECONDS = 180
+# Stores reclaim dead data and return its space within this time after the last write.
+RECLAMATION_SECONDS = 15
 
 
 def run_shell(commands: str) -> None:
@@ -194,12 +197,39 @@ def measure_traffic(cluster: Cluster, bench_options: str) -> dict[str, Any]:
     }
 
 
-def measure_outage(cluster: Cluster, bench_options: str, seconds: float) -> dict[str, Any]:
+def measure_sealed_space(cluster: Cluster, bench_options: str) -> dict[str, Any]:
+    options = "--prefill --readers 0 --keep-files --directory /load"
+    report = cluster.query_json(f"bench forecast {options} {bench_options}")
+    file_bytes = sum(entry["size"] for entry in cluster.query_json("ls -l /load"))
+    cluster.query_json("settings --seal-after 1s --retention 0s --history-size 0")
+
+    def is_sealed() -> bool:
+        status = cluster.get_status()
+        return bool(status["sealed_bytes"] >= file_bytes and status["seal_backlog_bytes"] == 0)
+
+    wait_until(is_sealed)
+    time.sleep(RECLAMATION_SECONDS)
+    space = cluster.get_status()["space"]
+    return summarize_report(report) | {
+        "file_bytes": file_bytes,
+        "stored_per_unique_byte": round(space["stored_bytes"] / space["unique_bytes"], 4),
+        "stored_per_file_byte": round(space["stored_bytes"] / file_bytes, 4),
+        "used_per_file_byte": round(space["used_bytes"] / file_bytes, 4),
+    }
+
+
+def measure_outage(cluster: Cluster, arguments: argparse.Namespace) -> dict[str, Any]:
+    bench_options, seconds, peak_rate = arguments.bench_options, arguments.outage_seconds, None
     faults = cluster.binary.with_name("piecelog-faults")
     status = cluster.get_status()
     leader = status["raft_groups"][0]["leader"]
     lost_site = next(node["site"] for node in status["nodes"] if node["name"] == leader)
     cluster.client_site = next(site for site in SITES if site != lost_site)
+    if arguments.peak_share:
+        report = cluster.query_json(f"bench forecast --rate 0 --warmup 3s {bench_options}")
+        peak_rate = round(report["writes_per_second"])
+        bench_options += f" --rate {round(arguments.peak_share * peak_rate)}"
+        wait_until(cluster.is_healthy)
     sites = [lost_site, cluster.client_site]
     histories = [cluster.directory / f"{site}.jsonl" for site in sites]
     recorders = [
@@ -222,6 +252,7 @@ def measure_outage(cluster: Cluster, bench_options: str, seconds: float) -> dict
     command = [faults, "verify", "--clock-skew=100us", *histories]
     verification = cluster.start_process(cluster.client_site, *command, stdout=sys.stderr)
     return summarize_report(report) | {
+        "peak_writes_per_second": peak_rate,
         "longest_write_ms_by_second": [
             round(second["write_latency_ms"]["max"]) for second in report["time_series"]
         ],
@@ -234,7 +265,7 @@ def measure_outage(cluster: Cluster, bench_options: str, seconds: float) -> dict
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("measurement", choices=["traffic", "outage"])
+    parser.add_argument("measurement", choices=["traffic", "sealed", "outage"])
     parser.add_argument("--binary", type=Path, default=Path("target/release/piecelog").absolute())
     parser.add_argument("--layout", choices=["two-halls", "three-sites", "no-sites"])
     parser.add_argument("--storage-nodes", type=int, default=3, help="in each storage site")
@@ -242,6 +273,7 @@ def main() -> None:
     parser.add_argument("--threads", type=int, default=2, help="of each node")
     parser.add_argument("--round-trip-ms", type=float, default=0, help="between any two sites")
     parser.add_argument("--outage-seconds", type=int, default=4)
+    parser.add_argument("--peak-share", type=float, help="of an outage's load, instead of a --rate")
     parser.add_argument("--init-options", default="")
     parser.add_argument("--bench-options", default="--rate 1000 --clients 32 --processes 2")
     parser.add_argument("--log-directory", type=Path, help="keeps the logs of the nodes")
@@ -255,8 +287,10 @@ def main() -> None:
     with run_cluster(arguments) as cluster:
         if arguments.measurement == "traffic":
             result = measure_traffic(cluster, arguments.bench_options)
+        elif arguments.measurement == "sealed":
+            result = measure_sealed_space(cluster, arguments.bench_options)
         else:
-            result = measure_outage(cluster, arguments.bench_options, arguments.outage_seconds)
+            result = measure_outage(cluster, arguments)
     print(json.dumps(result))
     sys.exit(
         result["error_count"] + result["mismatch_count"] > 0

@@ -44,7 +44,7 @@ class Bug:
     episode: str | None = None
     interface: str | None = None
     test: str | None = None
-    symptom: str = "the history violates"
+    symptom: str | None = None
 
 
 def parse_bug(name: str, fields: dict[str, Any]) -> Bug:
@@ -109,14 +109,20 @@ def check_correct_interface(interface: str) -> None:
         sys.exit(f"{interface} violates a promise without a planted bug: {violations[0]}")
 
 
-def run_test(test: str) -> str | None:
-    """Runs `test`, a package and a test name, and returns the line that reports its failure."""
-    command = ["cargo", "test", "--tests", "--package", *test.split()]
+def run_test(test: str, symptom: str | None = None) -> str | None:
+    """Runs `test`, a package and a test name, and returns the line that reports its failure.
+
+    With a `symptom`, that is the first line with this text. A failed assertion can abort the test
+    process before it reports a result.
+    """
+    command = ["cargo", "test", "--tests", "--package", *test.split(), "--", "--nocapture"]
     result = subprocess.run(command, cwd=SOURCE_COPY, capture_output=True, text=True, check=False)
-    failure = re.search(r"^test \S+ \.\.\. FAILED", result.stdout, re.MULTILINE)
-    if result.returncode != 0 and not failure:
+    if result.returncode == 0:
+        return None
+    if "error: test failed" not in result.stderr:
         sys.exit(result.stderr)
-    return failure[0] if failure else None
+    lines = (result.stderr + result.stdout).splitlines()
+    return next((line for line in lines if (symptom or "... FAILED") in line), None)
 
 
 @contextmanager
@@ -135,19 +141,18 @@ def find_symptom(bug: Bug, seed_count: int) -> str | None:
         if failure := run_test(bug.test):
             sys.exit(f"without a planted bug: {failure}")
         with plant_bug(bug):
-            return run_test(bug.test)
+            return run_test(bug.test, bug.symptom)
+    symptom = bug.symptom or "the history violates"
     if bug.interface:
         check_correct_interface(bug.interface)
         with plant_bug(bug):
-            return next(
-                (line for line in find_violations(bug.interface) if bug.symptom in line), None
-            )
+            return next((line for line in find_violations(bug.interface) if symptom in line), None)
     correct_simulator = build_correct_simulator()
     with plant_bug(bug):
         options = ["--count", str(seed_count), "--max-failures", "5"]
         failures = find_failures(build_simulator(), bug, options)
     for seed, message in failures:
-        if bug.symptom in message and not find_failures(correct_simulator, bug, ["--seed", seed]):
+        if symptom in message and not find_failures(correct_simulator, bug, ["--seed", seed]):
             return f"seed {seed}: {message}"
     return None
 

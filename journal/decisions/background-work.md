@@ -58,7 +58,7 @@ Single runs on a machine whose 32 cores other work kept busy, so the CPU figures
 The volumes were sparse files with one superblock and one directory, and 63 copies of 1 MiB each. One thread fills the index, which takes most of the start.
 
 On an otherwise idle machine, an idle node took 0.0021 cores. The large node served after 16 s from the page cache, and **after 45 s from a disk, with 173 CPU s; the target is 30 s**.
-That cost has not been profiled. The kernel's readahead is the suspect, because the two superblocks are separate reads.
+Without the readahead of the kernel, it [took 38 s](../measurements/capacity.md#the-start-of-a-storage-node).
 
 Call stacks of all nodes at 20,000 writes/s (12 storage nodes, 3,000 clients, data in memory, three runs) give **25 to 26.5 µs per write; the target is 15**.
 The earlier figure of about 50 is from another profile, because `perf` failed on the old build. Neither includes the socket calls, now of 800 requests/s.

@@ -29,8 +29,24 @@ entries, and publishes the tag with one command. The entries are those of one in
 
 A log replica keeps one map entry for each file of each tag, shared or not. The limit of 16,777,216 entries bounds that.
 
-`clone` and `restore` run in the client, with the existing operations on single entries. They are therefore not atomic. A server-side version would need
+`clone` and `restore` run in the client, with the existing operations on single entries. A server-side version would need
 a second kind of draft that creates histories, and could still not restore files of several groups at one instant.
+
+A clone builds a staging directory and renames it. A temporary file with a writer lock lies beside that directory, so the existing scan finds a dead client. The root
+group removes the file first, and the rename has it as a precondition. With the lock file inside the directory, a paused client could have published a half-removed tree.
+A restore could be a clone and an exchange, but every file would lose its history and its handles, and the directory its tags.
+
+## Former tags
+
+A path through a tag that has ended must not look absent. The first design kept the last 16,384 names by inode, and one set of ended versions for the whole cluster. It forgot
+names, lost them with their directory, and took `job@2` for a tag of `job` once any tag with version 2 had ended.
+
+| Option | Verdict |
+|---|---|
+| Every unresolved `NAME@SELECTOR` is an error | The mount could not create `user@host`, and a test for the next step would fail instead of answering no |
+| A Bloom filter | Never forgets, but cannot follow a rename or match `step-*`, and its false positives hit any name |
+| One pattern per directory after some names | `step-*` also covers the future steps |
+| **Ranges of (path, selector), merged at a memory limit** | Exact up to 4 MiB. Then gaps within a series of numbers close first, so the next step stays absent. A rename copies the ranges below its source |
 
 ## Measurements
 

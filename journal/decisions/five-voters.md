@@ -73,6 +73,9 @@ The third site must be able to win an election, because it may have the only lon
 Two parts of the failover assumed three voters. A leader judged its network by its nearest voter, which is in its own hall. An isolated leader named its most
 up-to-date follower as its successor, which is cut off with it. In the simulator, the other hall commits within 0.7 s after a power loss, and within 0.9 s after a partition in either direction.
 
+A leader in an excluded hall passed its leadership to the third site, because only that may reach the other hall. If the other hall had failed too, the third site kept
+it, and a test had been changed to avoid that sequence. The map shows such a failure only after seconds, so the leader now asks each voter whether it reaches a suitable one.
+
 ## Elections on machines that are short of CPU
 
 [Log machines with 25 to 65% steal](../measurements/data-plane-on-machines.md) had about 200 elections in one run. A longer fixed timeout would slow every failover, and one that grows

@@ -26,5 +26,5 @@ The resident memory of the state machine alone, with 100,000 files and the syste
 | Empty | 92 B | 300 B |
 | One sealed write of 50 KB, with its history and timer | 253 B | 512 B |
 
-Ten million files were not run. Snapshots, state checks and `fsck` still decode every file. A state check takes at most 1% of the time,
+[Real processes](../measurements/capacity.md#idle-files) have held 3.8 million files. Snapshots, state checks and `fsck` still decode every file. A state check takes at most 1% of the time,
 and the refresh of a snapshot 5%. A file is unpacked until its blocks are sealed, and while it has more than 16 versions, tags or extents.

@@ -58,7 +58,7 @@ boxing the futures, whose copies were 17% to 20% of the mount's profile; returni
 | Blocking, and no wait for the author's acknowledgement (unsafe) | 230, 228 | 1,380, 1,431 | 83, 93 | 4,088, 4,272 | 3,516, 3,625 |
 | Nor for the record of the rename (unsafe) | 205, 206 | 1,247, 1,381 | 99, 93 | 3,721, 4,107 | 2,575, 2,685 |
 
-The last two rows bound what is left in the protocol. The author could wait for its own notice instead of acknowledging it first. That was not built.
+The last two rows bound what is left in the protocol.
 
 ## Rejected
 
@@ -68,8 +68,7 @@ The last two rows bound what is left in the protocol. The author could wait for 
 | Check permissions in the mount, without `default_permissions` | Not built. It halves the requests of a path, but the mount would have to evaluate ACLs, groups and capabilities |
 | A runtime thread that also polls; two runtime threads instead of 32 | No gain beyond the noise |
 | Do not read `/proc/TID/stack` | It saves 15 µs of each write, but only that file reveals io_uring |
-| No pin for a small file that the open has fetched | The successor of a killed mount needs the pin |
-| One page cache per version, and clones for `copy_file_range` | The [earlier reasons](name-cache.md#opens-and-creations) hold. Neither affects the worst gaps |
+| Clones for `copy_file_range` | The [earlier reasons](name-cache.md#opens-and-creations) hold |
 
 ## Open MPI's fixed cost
 
@@ -77,7 +76,23 @@ In each `MPI_File_open`, every rank creates, locks and removes `NAME.locktest.RA
 does that, and provides the shared file pointer across machines, so the layer must not disable it. With `OMPI_MCA_sharedfp=^lockedfile`, one independent step of 16 ranks reached
 42.5, 38.3 and 43.5 MB/s against 18.3, 23.8 and 22.3, alternately **on an overloaded machine** with a debug build of the layer.
 
-## IOR and mdtest
+## A second round
 
-Four ranks ran IO500's easy and hard cases, scaled down, with POSIX calls on two mounts, and verified their data. The systems alternated **on an overloaded machine** (load 115 to 175 on 32 cores),
-which penalizes each round trip. The geometric means of the eleven rates were 645, 615 and 554 for GlusterFS, 111, 173 and 243 by default, and 142, 247 and 333 with `--write-back`. There is no idle figure.
+With `--write-back` on an idle VM, the mount's metrics gave these times per request, in ms: a status 0.55 to 0.65, a creation 2.2 to 2.4, `utimensat` 3.0 to 3.4, a removal 2.6 to 3.1,
+and the first open of a small file 1.9. `ls -l` spends half of its time on the status, and the rest on 17 kernel requests.
+The changes were [timed together](../measurements/mount-beside-glusterfs.md), but each concerns other rows. The geometric means did not change beyond the noise.
+
+| Change | Row | Before | After | Decision |
+|---|---|---|---|---|
+| The open of a small file waits for its content, and defers the pin | mdtest-hard read, files/s | 860, 931, 834 | 1,326, 838 (with steal time), 1,282 | Kept. The default mode reached 1,272, 1,362 and 1,228 |
+| Requests of helper threads continue a series | `cdo copy` to classic NetCDF, s | 1.44, 1.19, 1.33 | 1.29, 1.13, 1.30 | Within the noise. Kept, because it is one condition |
+| The author of a change waits for its notice, instead of acknowledging it first | Create 300 files, s | 0.78, 0.69, 0.87 | 0.87, 0.81, 0.92 | Removed. I expected 15%. Commit "Answer the author of a change without its acknowledgement" |
+| Prefetch the reads of a constant stride | ior-hard POSIX read, MiB/s | 729, 795, 710 | 842, 886, 714 | Removed. The MPI-IO row gained nothing, and fetches rose by 26%. Commit "Share the page cache of a fixed version, and predict strided reads" |
+
+Both removed changes hide round trips, so they may gain on a real network. That was not measured.
+
+| Not built | Reason |
+|---|---|
+| Prefetch the statuses of a listing, as READDIRPLUS does | A `stat` that begins later must reflect later writes, so it cannot use them |
+| Let the kernel cache the entries of directories, and validate them in the `getattr` that precedes each use | It would save a third of the requests. But an invalidation needs the directory's lock, which the caller of that `getattr` can hold |
+| A status in one round trip, for which the client asks a follower for its term | It changes the read path of Raft, and could save at most a quarter of `ls -l` |

@@ -14,6 +14,17 @@ versions.
 | One inode per version | A lookup does not know whether a reader or a writer will open it |
 | **A new inode for every lookup** | Chosen. Each open has its own cache, size and write lock, so appends and extending writes also run in parallel. It costs a second lookup per open, and readers share no pages |
 
+## One page cache for a fixed version
+
+The lookup of `NAME@7`, or of a file of a directory tag, knows the version of every open that can follow. Those lookups return one node, and later opens share the first one's pin.
+
+| Option | Result |
+|---|---|
+| Share plain names too, if the caller is in a read-only `open` | Not built. A lock moves the pin of an open, so `flock` and SQLite would get `ESTALE` whenever another process has the file open |
+| Share `NAME@TAG` | Not built. The tag can move between the lookups of two opens, and a bind mount of the file must follow it |
+| Passthrough to a memory file | Not built. The whole version must arrive before the open returns, and no lock could move it |
+| A node number of its own | A lookup overwrites the kernel's `st_ino` with it, which a concurrent `fstat` of cached attributes could return. The node number is therefore the `st_ino`, and a name with other attributes gets a private node |
+
 ## Cached or direct reads
 
 | MB/s by size of call, median of 5 | 1 MiB | 16 MiB | 256 MiB |

@@ -39,7 +39,7 @@ The IDs of the caches are replicated, so a new leader waits only if there are an
 - **Creations** took a root, a log and a root commit. Linking first would make every reader wait for missing histories. A series of creations now takes histories that were created
   just before. They expire after 1 s, because they carry their time and retention.
 - **Page cache.** The kernel has one per inode, and a lookup does not tell whether a reader or a writer follows. Readers share fetched ranges in the mount process instead, so they save
-  requests but not the kernel's memory.
+  requests but not the kernel's memory. [Names with a fixed version](mount.md#one-page-cache-for-a-fixed-version) now share it.
 - **Clones for `copy_file_range`** were not built. The target exists before the call, in any log group, and a clone needs the group of its source. Placing each new file beside the last
   one that its thread has read would put all output of a model into the group of its input.
 

@@ -19,6 +19,10 @@ question is simply asked when the last hold ends. The listing asks the log group
 If the file stayed usable, a surviving job would write into the trash, waiters would wait for ever, and every client and the checker would need a new case. The log
 group therefore hides it, and it answers like a deleted file. A separate flag was preferred to reusing `is_deleted`: a forgotten test of that flag hides too little, whereas the other design would prune data.
 
+That was wrong for a file that a rename replaces. Format 3 had kept it usable as a backup, and a download needs two round trips on one file: under constant replacement it
+never ended, and the dashboard lost the row under the pointer. Such a file is now charged to no quota, but not hidden. Making it read-only was rejected, because an `open` for writing
+on the mount that races with the rename would succeed and then fail each write. Only a file from a quota refuses writes, which would otherwise be free.
+
 Hiding and restoring can be repeated, so the tag revision of backups does not order them. Each names the revision of the namespace, which only rises.
 
 ## Expiry

@@ -544,3 +544,13 @@ groups. A power loss discarded the unflushed writes of a loop device. No data wa
 | 3 nodes, outages beyond the lease timeout | 117,120 | 5 | 0 |
 
 The checks covered P1 to P5 and most promises of the core and of versions, but not C22, C32, C34, C36, C38, C43, C46 to C49, V32 or V33.
+
+## The second checker
+
+`crates/faults/tests/promises` once accepted any `EIO` within 10 s of a lost buffer, and later also within 10 s of a blocked call. Every such window was either too short for an outage or hid errors.
+The rule now has no time: the descriptor had an uncommitted write at the fault, and no call that began after the fault has succeeded. That showed that a revoked buffer gives `ESTALE`, which the manual had not said.
+
+Its first runs with quotas found two faults that the simulator's tests had missed: a grant that replaced an allowance in use, which let appends exceed the limit, and
+[appends that timed out](../bugs/client/appends-time-out-near-a-quota.md). Both need concurrent writers without pauses, close to a small limit.
+
+It does not cover revoked locks, `node recover`, the gateway, tokens, full disks or corrupted bytes, which have other tests.

@@ -11,7 +11,7 @@ The longest write and read while one storage node fails at 19,000 writes/s, in o
 | Write, ms | 15 | 21 | 18 | 21 | 21 |
 | Read, ms | 9 | 29 | 10 | 15 | 27 |
 
-A run at d5445a13 had writes of 440 ms after the resumption and 191 ms after the kill, for an unknown reason.
+A run at d5445a13 had writes of 440 ms after the resumption and 191 ms after the kill, for an unknown reason. [The final code](format-4-speed.md#node-failures) repeats the first.
 
 The [failover](../../docs/internals/consensus.md#failover) of a log leader has been timed only in the simulator (2970fc11). The longest write took 380 ms
 with a killed leader, 373 ms with a paused one, and 468 ms with 100 ms added in each direction.

@@ -6,13 +6,16 @@ import os
 import shlex
 import subprocess
 import tempfile
-from collections.abc import Iterator
+import tomllib
+import urllib.request
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import Any
 
 STORAGE_COUNTERS = ["piece_count", "piece_bytes", "used_bytes", "written_bytes"]
 LOG_COUNTERS = ["commit_count", "live_piece_count", "live_piece_bytes"]
 BENCHMARK_DIRECTORY = "/benchmark"
+OPENER = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
 
 class Cluster:
@@ -34,6 +37,37 @@ class Cluster:
         command = self.build_client_command(*arguments)
         result = subprocess.run(command, check=False, capture_output=True)
         return json.loads(result.stdout) if result.returncode == 0 else None
+
+    def query_report(self, *arguments: str) -> Any:
+        """Returns the output of a client command, also if its exit code reports a problem."""
+        command = self.build_client_command(*arguments)
+        return json.loads(subprocess.run(command, check=False, stdout=subprocess.PIPE).stdout)
+
+    def run_examples(
+        self, name: str, argument_lists: Iterable[list[object]], config: Path | None = None
+    ) -> None:
+        """Runs one process of the Cargo example `name` for each list of arguments, all at once."""
+        program = Path(self.binary).parent / "examples" / name
+        config = config or self.directory / "client.toml"
+        environment = os.environ | {"PIECELOG_CONFIG": str(config)}
+        commands = [[str(program), *map(str, arguments)] for arguments in argument_lists]
+        processes = [subprocess.Popen(command, env=environment) for command in commands]
+        exit_codes = [process.wait() for process in processes]
+        if any(exit_codes):
+            raise RuntimeError(f"{name} ended with the exit codes {exit_codes}")
+
+    def write_node_access(self) -> Path:
+        """Writes a client configuration with the node token, which commits of images require."""
+        text = (self.directory / "client.toml").read_text()
+        node_config = tomllib.loads(Path(self.list_nodes()[0]["config_file"]).read_text())
+        path = self.directory / "node-access.toml"
+        path.touch(0o600)
+        path.write_text(text.replace(tomllib.loads(text)["token"], node_config["cluster"]["token"]))
+        return path
+
+    def list_log_statuses(self) -> list[dict[str, Any]]:
+        groups = self.query_report("status")["raft_groups"]
+        return [group["log"] for group in groups if group["log"]]
 
     def list_nodes(self) -> list[dict[str, Any]]:
         """Returns the nodes of a local cluster."""
@@ -87,3 +121,13 @@ def list_files(directory: Path) -> list[Path]:
 def measure_resident_bytes(process_id: int) -> int:
     page_count = int(Path(f"/proc/{process_id}/statm").read_text().split()[1])
     return page_count * os.sysconf("SC_PAGE_SIZE")
+
+
+def measure_cpu_seconds(process_id: int) -> float:
+    fields = Path(f"/proc/{process_id}/stat").read_text().rpartition(")")[2].split()
+    return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
+
+
+def fetch_metrics(node: dict[str, Any]) -> str:
+    with OPENER.open(f"http://{node['metrics_address']}/metrics") as response:
+        return str(response.read().decode())

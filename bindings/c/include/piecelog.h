@@ -85,7 +85,7 @@ typedef void (*LinkCallback)(void *context, const char *target);
 
 typedef bool (*piecelog_watch_callback)(void *context, uint64_t version);
 
-// It and its tags are valid only during the callback that receives it.
+// A summary and its tags are valid only during the callback that receives it.
 typedef struct {
   uint64_t version;
   piecelog_change_kind kind;

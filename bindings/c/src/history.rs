@@ -36,7 +36,7 @@ impl From<piecelog_client::ChangeKind> for ChangeKind {
     }
 }
 
-/// It and its tags are valid only during the callback that receives it.
+/// A summary and its tags are valid only during the callback that receives it.
 #[repr(C)]
 pub struct VersionSummary {
     pub version: u64,

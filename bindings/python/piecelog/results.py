@@ -53,7 +53,7 @@ class RetentionPolicy(NamedTuple):
     window: float
     """A version is retained for this long after it is superseded."""
     history_bytes: int
-    """It is retained for up to 24 hours while fewer bytes than this have been written since."""
+    """A version stays up to 24 hours while fewer bytes than this have been written since."""
 
 
 class TrashEntry(NamedTuple):

@@ -42,6 +42,32 @@ pub(crate) fn convert_seconds(name: &str, seconds: Option<f64>) -> PyResult<Opti
     seconds.map(convert).transpose()
 }
 
+/// The arguments that make a tag collective.
+pub(crate) struct Ranks {
+    pub rank: u32,
+    pub rank_count: u32,
+    pub timeout: Option<Duration>,
+}
+
+/// Returns `None` for a tag that is not collective.
+pub(crate) fn convert_ranks(
+    rank: Option<Integer>,
+    rank_count: Option<Integer>,
+    timeout: Option<f64>,
+) -> PyResult<Option<Ranks>> {
+    match (rank, rank_count, convert_seconds("timeout", timeout)?) {
+        (None, None, None) => Ok(None),
+        (Some(rank), Some(rank_count), timeout) => Ok(Some(Ranks {
+            rank: convert_integer("rank", rank)?,
+            rank_count: convert_integer("rank_count", rank_count)?,
+            timeout,
+        })),
+        _ => Err(reject_argument(
+            "a collective tag needs both rank and rank_count; any other tag takes no timeout",
+        )),
+    }
+}
+
 pub(crate) fn convert_selector(selector: Option<Selector>) -> PyResult<VersionSelector> {
     match selector {
         None => Ok(VersionSelector::Latest),

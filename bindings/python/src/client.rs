@@ -12,7 +12,9 @@ use piecelog_proto::namespace::{ChangeOptions, Location, NamespaceChange};
 use pyo3::prelude::*;
 use pyo3::types::PyTuple;
 
-use crate::arguments::{Integer, Selector, convert_integer, convert_seconds, convert_selector};
+use crate::arguments::{
+    Integer, Ranks, Selector, convert_integer, convert_ranks, convert_seconds, convert_selector,
+};
 use crate::call::{reject_argument, run_detached, run_signal_handlers};
 use crate::file::{File, FileState};
 use crate::results::{
@@ -230,18 +232,11 @@ impl Client {
         replace: bool,
     ) -> PyResult<u64> {
         let tag = NewTag { name, ttl: convert_seconds("ttl", ttl)?, replace };
-        let version = match (rank, rank_count, convert_seconds("timeout", timeout)?) {
-            (None, None, None) => run_detached(py, || self.handle.add_directory_tag(path, tag)),
-            (Some(rank), Some(rank_count), timeout) => {
-                let rank = convert_integer("rank", rank)?;
-                let rank_count = convert_integer("rank_count", rank_count)?;
-                run_detached(py, || {
-                    self.handle.add_collective_directory_tag(path, tag, rank, rank_count, timeout)
-                })
-            }
-            _ => Err(reject_argument(
-                "a collective tag needs both rank and rank_count; any other tag takes no timeout",
-            )),
+        let version = match convert_ranks(rank, rank_count, timeout)? {
+            None => run_detached(py, || self.handle.add_directory_tag(path, tag)),
+            Some(Ranks { rank, rank_count, timeout }) => run_detached(py, || {
+                self.handle.add_collective_directory_tag(path, tag, rank, rank_count, timeout)
+            }),
         };
         Ok(version?.0)
     }

@@ -11,8 +11,8 @@ use pyo3::prelude::*;
 use pyo3::types::{PyBytes, PyTuple};
 
 use crate::arguments::{
-    Integer, Selector, convert_condition, convert_integer, convert_range, convert_seconds,
-    convert_selector, convert_version,
+    Integer, Ranks, Selector, convert_condition, convert_integer, convert_range, convert_ranks,
+    convert_seconds, convert_selector, convert_version,
 };
 use crate::buffer::{InputBuffer, WriteArguments};
 use crate::call::{reject_argument, run_detached};
@@ -212,21 +212,15 @@ impl File {
         replace: bool,
     ) -> PyResult<u64> {
         let tag = NewTag { name, ttl: convert_seconds("ttl", ttl)?, replace };
-        let tagged_version = match (version, rank, rank_count, convert_seconds("timeout", timeout)?)
-        {
-            (version, None, None, None) => {
+        let tagged_version = match (version, convert_ranks(rank, rank_count, timeout)?) {
+            (version, None) => {
                 let selector = convert_selector(version)?;
                 run_detached(py, || self.handle.add_tag(tag, selector))
             }
-            (None, Some(rank), Some(rank_count), timeout) => {
-                let rank = convert_integer("rank", rank)?;
-                let rank_count = convert_integer("rank_count", rank_count)?;
+            (None, Some(Ranks { rank, rank_count, timeout })) => {
                 run_detached(py, || self.handle.add_collective_tag(tag, rank, rank_count, timeout))
             }
-            _ => Err(reject_argument(
-                "a collective tag needs both rank and rank_count, and takes no version; any other \
-                 tag takes no timeout",
-            )),
+            (Some(_), Some(_)) => Err(reject_argument("a collective tag takes no version")),
         };
         Ok(tagged_version?.0)
     }

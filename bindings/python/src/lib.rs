@@ -31,9 +31,10 @@ mod native {
     #[pymodule_export]
     const TEMPORARY_NAME_PREFIX: &str = piecelog_proto::path::TEMPORARY_NAME_PREFIX;
 
-    /// Return whether `name` is `TEMPORARY_NAME_PREFIX` followed by a UUID.
+    /// Return whether `name` is `TEMPORARY_NAME_PREFIX` followed by a UUID, or a staging directory of a clone.
     #[pyo3::pyfunction]
     fn is_temporary_name(name: &str) -> bool {
-        piecelog_proto::path::is_temporary_name(name)
+        use piecelog_proto::path::{find_lock_file_name, is_temporary_name};
+        is_temporary_name(find_lock_file_name(name).unwrap_or(name))
     }
 }

@@ -23,7 +23,7 @@ use self::replicas::find_diverged_replicas;
 use self::verifier::{PieceCopies, Verifier};
 use crate::problems::describe_divergence;
 
-const CONCURRENT_FILE_COUNT: usize = 8;
+const CONCURRENT_FILE_COUNT: usize = 256;
 /// A report describes at most this many damaged pieces of a file, and only counts the others.
 const MAX_EXAMPLE_COUNT: usize = 5;
 
@@ -35,7 +35,7 @@ pub struct FsckReport {
     pub verified_bytes: u64,
     /// The pieces that lack one copy or shard and have no corrupt one. They are not damaged.
     pub pending_piece_count: u64,
-    /// Those of the pending pieces that are coded.
+    /// The number of pending pieces that are coded.
     pub pending_shard_count: u64,
     /// The names of the nodes that did not answer, and whose copies are thus unverified.
     pub unreachable_nodes: Vec<String>,
@@ -72,11 +72,13 @@ pub async fn verify_path(
     let verifier = Verifier::new(router.clone(), client.options().timeout);
     let report = Mutex::new(FsckReport { file_count: files.len() as u64, ..Default::default() });
     let missing_counts = Mutex::new(BTreeMap::<_, u64>::new());
-    let record_piece = |path: &str, piece| {
-        for member in list_members_without_part(&piece) {
-            *missing_counts.lock().entry(member).or_default() += 1;
+    let record_piece = |path: &str, piece: PieceCopies| {
+        if !piece.is_reused {
+            for member in list_members_without_part(&piece) {
+                *missing_counts.lock().entry(member).or_default() += 1;
+            }
+            on_progress(list_valid_lengths(&piece).sum());
         }
-        on_progress(list_valid_lengths(&piece).sum());
         report.lock().add_piece(path, &piece, &router.get_map());
     };
     let verify_file = async |(path, key): (String, FileKey)| {
@@ -167,13 +169,15 @@ impl FsckReport {
     }
 
     fn add_piece(&mut self, path: &str, piece: &PieceCopies, map: &ClusterMap) {
-        self.piece_count += 1;
-        self.verified_bytes += list_valid_lengths(piece).sum::<u64>();
         let condition = assess_piece(piece);
-        if condition >= Condition::Pending {
+        if !piece.is_reused {
             let is_coded = piece.group.as_ref().is_some_and(|group| group.scheme.is_coded());
+            self.piece_count += 1;
+            self.verified_bytes += list_valid_lengths(piece).sum::<u64>();
             self.pending_piece_count += u64::from(condition == Condition::Pending);
             self.pending_shard_count += u64::from(condition == Condition::Pending && is_coded);
+        }
+        if condition >= Condition::Pending {
             return;
         }
         let damage = self.damaged_files.entry(path.to_owned()).or_default();

@@ -11,7 +11,7 @@ use piecelog_proto::access::TokenScope;
 use piecelog_proto::cluster::{ClusterMap, ClusterSettings, Endpoint};
 use piecelog_proto::membership::{
     AdminChange, AdminRevision, ApplyAdminChange, ChangeNode, CreateToken, ListTokens, NodeChange,
-    RevokeToken, SetClusterSettings, TokenInfo,
+    TokenInfo,
 };
 use piecelog_proto::storage::DeclareDisksLost;
 use piecelog_proto::{GroupId, NodeId, Request, Role, RpcError, format_error, require};
@@ -60,7 +60,7 @@ pub async fn change_node(client: &Client, node: NodeId, change: NodeChange) -> R
     if change != NodeChange::DeclareLost {
         return apply_admin_change(client, async || Ok(AdminChange::Node(request.clone()))).await;
     }
-    // This is permanent, so it needs no revision, and a root group without a leader acts on it.
+    // A loss is permanent, so its declaration needs no revision. A root group without a leader acts on it too.
     let result = tokio::select! {
         biased;
         result = send_change(client, &request) => result,
@@ -138,7 +138,7 @@ pub async fn update_settings(
     let create_change = async || {
         settings = fetch_settings(client).await?;
         update(&mut settings);
-        Ok(AdminChange::Settings(SetClusterSettings { settings }))
+        Ok(AdminChange::Settings(settings))
     };
     apply_admin_change(client, create_change).await?;
     Ok(settings)
@@ -172,7 +172,7 @@ pub async fn list_tokens(client: &Client) -> Result<Vec<TokenInfo>> {
 }
 
 pub async fn revoke_token(client: &Client, name: String) -> Result<()> {
-    let change = AdminChange::Revocation(RevokeToken { name });
+    let change = AdminChange::Revocation { name };
     apply_admin_change(client, async || Ok(change.clone())).await
 }
 

@@ -4,12 +4,12 @@ use std::fmt::Display;
 use std::time::Duration;
 
 use futures::future::join_all;
-use piecelog_client::{Client, ClientOptions, ClusterAccess, Error, ErrorKind, Result};
+use piecelog_client::{Client, ClientOptions, ClusterAccess, Error, Result};
 use piecelog_proto::cluster::{ClusterMap, Endpoint};
 use piecelog_proto::log::GetAppliedIndex;
 use piecelog_proto::membership::{NodeChange, RecoverGroups, RecoveredGroups};
-use piecelog_proto::namespace::RepeatDeletions;
-use piecelog_proto::{FileId, GroupId, NodeId, RpcError, format_error};
+use piecelog_proto::reconciliation::ReconcileGroup;
+use piecelog_proto::{GroupId, NodeId, RpcError, format_error};
 use piecelog_rpc::Secret;
 use tokio::time::Instant;
 
@@ -46,10 +46,7 @@ pub async fn rebuild_groups(client: &Client, lost_nodes: &[String]) -> Result<Re
     let map = client.router().fetch_newest_map().await;
     let mut recovery = Recovery { groups: Vec::new(), admin_token: None, lost_nodes: Vec::new() };
     for node in lost_nodes {
-        let identities = match find_identities(&map, node) {
-            Ok(identities) => identities,
-            Err(error) => return Err(repair_after_refusal(client, &map, error).await),
-        };
+        let identities = find_identities(&map, node)?;
         // If the command is repeated, a running substitute may already have the name.
         let has_substitute = identities.len() > 1 && is_running(client, &map, identities[0]).await;
         recovery.lost_nodes.extend(&identities[usize::from(has_substitute)..]);
@@ -76,9 +73,7 @@ pub async fn rebuild_groups(client: &Client, lost_nodes: &[String]) -> Result<Re
                 let cause = format_args!("{error}; {LOST_TOKEN_ADVICE}");
                 return Err(describe_incomplete_recovery(cause));
             }
-            Err(RpcError::Failed(error)) if recovery.groups.is_empty() => {
-                return Err(repair_after_refusal(client, &map, error).await);
-            }
+            Err(RpcError::Failed(error)) if recovery.groups.is_empty() => return Err(error),
             Err(error) => {
                 let cause = format_args!("{error}; every log node must run or be named as lost");
                 return Err(describe_incomplete_recovery(cause));
@@ -93,7 +88,7 @@ pub async fn rebuild_groups(client: &Client, lost_nodes: &[String]) -> Result<Re
 }
 
 impl Recovery {
-    /// Declares the nodes lost, and repeats the deletions that the survivors have missed.
+    /// Declares the nodes lost, and waits for the reconciliation of the log groups.
     pub async fn finish(&self, client: &Client) -> Result<()> {
         let steps = async {
             let admin = self.connect_admin(client).await?;
@@ -101,7 +96,12 @@ impl Recovery {
             for &node in &self.lost_nodes {
                 change_node(client, node, NodeChange::DeclareLost).await?;
             }
-            repair_log_groups(client, &client.router().get_map(), &self.groups).await
+            for group in
+                list_available_groups(client, &client.router().get_map(), &self.groups).await
+            {
+                wait_for_reconciliation(client, group).await?;
+            }
+            Ok::<_, Error>(())
         };
         steps.await.map_err(describe_incomplete_recovery)
     }
@@ -119,37 +119,9 @@ impl Recovery {
     }
 }
 
-/// Once a rebuilt group has regrown, the map forgets its lost nodes. The repetition of an incomplete
-/// recovery then looks like a mistake and gets `refusal`, but must still do the last step.
-async fn repair_after_refusal(client: &Client, map: &ClusterMap, refusal: Error) -> Error {
-    let probe = tokio::time::timeout(PROBE_TIMEOUT, client.lookup("/"));
-    if !matches!(probe.await, Ok(Ok(_))) {
-        return refusal;
-    }
-    let outcome = match repair_log_groups(client, map, &[]).await {
-        Ok(()) => "has been repeated for the log groups that answer".to_owned(),
-        Err(error) if error.kind == ErrorKind::PermissionDenied => return refusal,
-        Err(error) => format!("could not be repeated: {error}"),
-    };
-    let message = format!("{}; the last step of any earlier recovery {outcome}", refusal.message);
-    Error::new(refusal.kind, message)
-}
-
-/// The last step of a recovery. It is idempotent.
-async fn repair_log_groups(
-    client: &Client,
-    map: &ClusterMap,
-    rebuilt_groups: &[GroupId],
-) -> Result<()> {
-    for group in list_repairable_groups(client, map, rebuilt_groups).await {
-        repeat_deletions(client, group).await?;
-    }
-    Ok(())
-}
-
 /// Returns the rebuilt log groups and all others that answer, because an interrupted command may
 /// have rebuilt a group that has regrown since.
-async fn list_repairable_groups(
+async fn list_available_groups(
     client: &Client,
     map: &ClusterMap,
     rebuilt_groups: &[GroupId],
@@ -164,13 +136,10 @@ async fn list_repairable_groups(
     join_all(Vec::from_iter(probes)).await.into_iter().flatten().collect()
 }
 
-/// The survivor of `group` may have missed deletions that the root group counts as complete.
-async fn repeat_deletions(client: &Client, group: GroupId) -> Result<()> {
-    let mut next_start = Some(FileId(0));
-    while let Some(start) = next_start {
-        let (request, deadline) = (RepeatDeletions { group, start }, compute_deadline(client));
-        next_start = client.router().call_group(GroupId::ROOT, &request, deadline).await?;
-    }
+/// Its duration follows the number of files, so it waits for as long as an attempt runs.
+async fn wait_for_reconciliation(client: &Client, group: GroupId) -> Result<()> {
+    let (router, request) = (client.router(), ReconcileGroup { group });
+    while !router.call_group(GroupId::ROOT, &request, compute_deadline(client)).await? {}
     Ok(())
 }
 

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::fmt;
 
 use piecelog_proto::NodeId;
-use piecelog_proto::cluster::{ClusterMap, StorageGroup};
+use piecelog_proto::cluster::{ClusterMap, Redundancy, RedundancyScheme, StorageGroup};
 use serde::Serialize;
 
 use crate::NodeStatus;
@@ -57,6 +57,7 @@ impl SiteReport {
                  storage node has one."
             ));
         }
+        report.problems.extend(describe_placement(map));
         for &name in &names {
             let members = Vec::from_iter(
                 map.list_member_nodes().filter(|&node| map.get_site(node) == Some(name)),
@@ -88,6 +89,30 @@ impl SiteReport {
             }
         }
         report
+    }
+}
+
+/// Returns what the operator must do about storage groups that cannot span the sites.
+fn describe_placement(map: &ClusterMap) -> Option<String> {
+    let has_scheme = |scheme| map.storage_groups.values().any(|group| group.scheme == scheme);
+    if map.requires_site_redundancy && !map.has_replicated_group_across_sites() {
+        Some(
+            "No storage group would survive the loss of a site, so uploads fail. Provide two storage \
+             nodes in each of two sites, or storage nodes in three sites, or keep only one site."
+                .to_owned(),
+        )
+    } else if map.list_storage_sites().len() == 2
+        && has_scheme(RedundancyScheme::CODED)
+        && map.settings.redundancy == Redundancy::Auto
+    {
+        Some(
+            "Coded data is copied to both sites once each has six storage nodes in at least three \
+             failure domains, and enough space. With fewer, `piecelog settings --redundancy \
+             replicated` converts it to four copies."
+                .to_owned(),
+        )
+    } else {
+        None
     }
 }
 
@@ -134,7 +159,7 @@ fn describe_loss(map: &ClusterMap, site: &str, is_up: impl Fn(NodeId) -> bool) -
             "make the data of {unreadable_count} of {group_count} storage groups unreadable"
         ));
     }
-    if has_storage && !map.protects_uploads_from_site_loss() {
+    if has_storage && !map.requires_site_redundancy {
         consequences.push("lose new writes".to_owned());
     }
     (!consequences.is_empty())

@@ -9,6 +9,9 @@ pub struct TagSummary {
     pub version: Version,
     /// The time until the tag expires.
     pub ttl_seconds: Option<f64>,
+    /// Present if a recovery has lost versions of a directory tag.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub lost_file_count: Option<u64>,
 }
 
 /// Returns the tags of `file`, ordered by version and then by name.
@@ -19,6 +22,7 @@ pub async fn list_tag_summaries(file: &File) -> Result<Vec<TagSummary>> {
         name,
         version,
         ttl_seconds: ttl.map(|ttl| ttl.as_secs_f64()),
+        lost_file_count: None,
     };
     Ok(tags.into_iter().map(summarize).collect())
 }
@@ -29,6 +33,7 @@ pub async fn list_directory_tag_summaries(client: &Client, path: &str) -> Result
         name: tag.name,
         version: tag.key.version,
         ttl_seconds: tag.ttl.map(|ttl| ttl.as_secs_f64()),
+        lost_file_count: Some(tag.lost_file_count).filter(|&count| count > 0),
     });
     Ok(summaries.collect())
 }

@@ -102,6 +102,14 @@ pub fn resolve_target(source: &str, target: &str) -> String {
     target.to_owned() + if target.ends_with('/') { get_file_name(source) } else { "" }
 }
 
+/// Refuses 0, which means "never" in many programs, but would end a tag or a token at once.
+pub fn parse_ttl(text: &str) -> Result<Duration, String> {
+    match parse_duration(text)? {
+        Duration::ZERO => Err("a TTL of 0 would end at once; omit --ttl for no expiry".to_owned()),
+        ttl => Ok(ttl),
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use clap::CommandFactory;

@@ -99,6 +99,7 @@ pub enum ClientCommand {
     /// Show the version and size of a file
     Stat(listing::StatCommand),
     /// List a directory
+    #[command(alias = "list")]
     Ls(listing::ListCommand),
     /// Remove a file or a directory; a file with tags goes to the trash
     Rm(namespace::RemoveCommand),
@@ -120,6 +121,7 @@ pub enum ClientCommand {
     /// Copy one version of a file to a local file
     Get(download::GetCommand),
     /// Write one version of a file, or a range of it, to standard output
+    #[command(alias = "cat")]
     Read(download::ReadCommand),
     /// List the retained versions of a file, newest first
     Log(history::LogCommand),

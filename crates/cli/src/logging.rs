@@ -4,6 +4,7 @@ use std::io::IsTerminal;
 
 use clap::ValueEnum;
 use tracing_subscriber::EnvFilter;
+use tracing_subscriber::filter::LevelFilter;
 
 /// Holds a filter such as `debug` or `info,piecelog_raft=trace`.
 const FILTER_VARIABLE: &str = "PIECELOG_LOG";
@@ -19,8 +20,9 @@ pub enum LogFormat {
 
 pub fn initialize_logging(format: LogFormat, is_service: bool) {
     let default_filter = if is_service { SERVICE_FILTER } else { COMMAND_FILTER };
-    let filter =
-        EnvFilter::new(std::env::var(FILTER_VARIABLE).as_deref().unwrap_or(default_filter));
+    let requested_filter = std::env::var(FILTER_VARIABLE).unwrap_or_default();
+    let is_valid = requested_filter.split(',').all(has_level);
+    let filter = EnvFilter::new(if is_valid { &requested_filter } else { default_filter });
     let builder = tracing_subscriber::fmt()
         .with_env_filter(filter)
         .with_writer(std::io::stderr)
@@ -30,4 +32,16 @@ pub fn initialize_logging(format: LogFormat, is_service: bool) {
         LogFormat::Text => builder.with_ansi(std::io::stderr().is_terminal()).init(),
         LogFormat::Json => builder.json().flatten_event(true).init(),
     }
+    if !is_valid && !requested_filter.is_empty() {
+        tracing::warn!(
+            "{FILTER_VARIABLE} {requested_filter:?} is ignored; expected LEVEL or TARGET=LEVEL, \
+             where LEVEL is off, error, warn, info, debug or trace"
+        );
+    }
+}
+
+/// `EnvFilter` takes any other word, such as `warning`, for a target, and then drops all other messages.
+fn has_level(directive: &str) -> bool {
+    let level = directive.rsplit_once('=').map_or(directive, |(_, level)| level);
+    !level.is_empty() && level.parse::<LevelFilter>().is_ok()
 }

@@ -1,12 +1,15 @@
-//! Builds the index of a 200 GB file without storing its data, for `scripts/measure_restart.py`.
-//! The commits name pieces that were never uploaded, so the file cannot be read.
+//! Builds the index of large files without storing their data, for the measurement scripts.
+//! The commits name pieces that were never uploaded, so the files cannot be read.
 //!
-//! Usage: `fill_index PATH COUNT` commits random 4 KiB writes, and `fill_index PATH` an image of
-//! every block.
+//! - `fill_index overwrite PATH COUNT WRITE_BYTES` commits random writes to a file of 200 GB.
+//! - `fill_index compact PATH` commits an image of every block of that file.
+//! - `fill_index archive DIRECTORY FILE_COUNT` fills files of 50 GB with pieces of 4 MiB, which are
+//!   sealed without a rewrite.
 
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Result, bail};
+use futures::TryFutureExt;
 use futures::future::try_join_all;
 use piecelog_client::{Client, ClientOptions, Environment, VersionSelector, load_config};
 use piecelog_proto::compaction::BLOCK_BYTES;
@@ -20,8 +23,10 @@ use rangemap::RangeSet;
 use tokio::time::Instant;
 
 const FILE_BYTES: u64 = 200_000_000_000;
-const WRITE_BYTES: u64 = 4096;
 const WRITER_COUNT: u64 = 2000;
+const ARCHIVE_FILE_BYTES: u64 = 50_000_000_000;
+const ARCHIVE_COMMIT_BYTES: u64 = 64 << 20;
+const ARCHIVE_PIECE_BYTES: u64 = 4 << 20;
 
 struct Writer {
     client: Client,
@@ -32,38 +37,72 @@ struct Writer {
 
 #[tokio::main(flavor = "current_thread")]
 async fn main() -> Result<()> {
-    let path = std::env::args().nth(1).context("usage: fill_index PATH [COUNT]")?;
-    let write_count: Option<u64> = std::env::args().nth(2).map(|text| text.parse()).transpose()?;
+    let arguments = Vec::from_iter(std::env::args().skip(1));
+    let [action, path, numbers @ ..] = &arguments[..] else { bail!("missing ACTION or PATH") };
+    let numbers = numbers.iter().map(|text| text.parse()).collect::<Result<Vec<u64>, _>>()?;
     let environment = Environment::from_current_runtime();
     let options = ClientOptions::default();
     let client = Client::connect(environment.clone(), load_config(None)?, options).await?;
-    let file = client.create(&path, true).await?.key();
-    let tasks = (0..WRITER_COUNT).map(|index| {
-        let (client, lease, next_sequence) = (client.clone(), LeaseId(0), Sequence(0));
-        environment.spawn(Writer { client, file, lease, next_sequence }.run(index, write_count))
-    });
+    let start_writer =
+        |index, path| Writer::open(client.clone(), path).map_ok(move |writer| (index, writer));
+    let start_writers = || (0..WRITER_COUNT).map(|index| start_writer(index, path.clone()));
+    let tasks = match (action.as_str(), &numbers[..]) {
+        ("overwrite", &[count, write_bytes]) => Vec::from_iter(start_writers().map(|start| {
+            environment.spawn(start.and_then(move |(index, writer)| {
+                writer.overwrite_ranges((count + index) / WRITER_COUNT, write_bytes)
+            }))
+        })),
+        ("compact", []) => Vec::from_iter(start_writers().map(|start| {
+            environment.spawn(start.and_then(|(index, writer)| writer.compact_blocks(index)))
+        })),
+        ("archive", &[file_count]) => Vec::from_iter((0..file_count).map(|index| {
+            let start = start_writer(index, format!("{path}/{index}"));
+            environment.spawn(start.and_then(|(_, writer)| writer.fill_archive_file()))
+        })),
+        _ => bail!("invalid arguments {arguments:?}"),
+    };
     try_join_all(tasks).await.map(drop)
 }
 
 impl Writer {
-    async fn run(mut self, index: u64, write_count: Option<u64>) -> Result<()> {
+    async fn open(client: Client, path: String) -> Result<Self> {
+        let file = client.create(&path, true).await?.key();
+        let mut writer = Self { client, file, lease: LeaseId(0), next_sequence: Sequence(0) };
         let request = OpenLease {
-            group: self.file.group,
+            group: file.group,
             client: String::new(),
             secret: None,
             retry_timeout: Duration::ZERO,
         };
-        self.lease = self.call_log(request).await?;
-        if let Some(write_count) = write_count {
-            for _ in (index..write_count).step_by(WRITER_COUNT as usize) {
-                self.commit_write().await?;
-            }
-            return Ok(());
+        writer.lease = writer.call_log(request).await?;
+        Ok(writer)
+    }
+
+    async fn overwrite_ranges(mut self, count: u64, write_bytes: u64) -> Result<()> {
+        for _ in 0..count {
+            let random = self.client.router().pool().environment().generate_random();
+            let range = ByteRange::from_offset(random % (FILE_BYTES - write_bytes), write_bytes)?;
+            self.commit_write([range]).await?;
         }
-        for block_index in (index..FILE_BYTES.div_ceil(BLOCK_BYTES)).step_by(WRITER_COUNT as usize)
+        Ok(())
+    }
+
+    async fn compact_blocks(mut self, first_index: u64) -> Result<()> {
+        for index in (first_index..FILE_BYTES.div_ceil(BLOCK_BYTES)).step_by(WRITER_COUNT as usize)
         {
-            self.commit_image(ByteRange::from_offset(block_index * BLOCK_BYTES, BLOCK_BYTES)?)
-                .await?;
+            self.commit_image(ByteRange::from_offset(index * BLOCK_BYTES, BLOCK_BYTES)?).await?;
+        }
+        Ok(())
+    }
+
+    async fn fill_archive_file(mut self) -> Result<()> {
+        for start in (0..ARCHIVE_FILE_BYTES).step_by(ARCHIVE_COMMIT_BYTES as usize) {
+            let starts =
+                (start..start + ARCHIVE_COMMIT_BYTES).step_by(ARCHIVE_PIECE_BYTES as usize);
+            self.commit_write(
+                starts.map(|start| ByteRange::new(start, start + ARCHIVE_PIECE_BYTES)),
+            )
+            .await?;
         }
         Ok(())
     }
@@ -73,10 +112,9 @@ impl Writer {
         Ok(self.client.router().call_group(self.file.group, &request, deadline).await?)
     }
 
-    async fn commit_write(&mut self) -> Result<()> {
-        let random = self.client.router().pool().environment().generate_random();
-        let range = ByteRange::from_offset(random % (FILE_BYTES - WRITE_BYTES), WRITE_BYTES)?;
-        let (header, record) = self.create_request([range]);
+    /// Each of `ranges` gets its own piece.
+    async fn commit_write(&mut self, ranges: impl IntoIterator<Item = ByteRange>) -> Result<()> {
+        let (header, record) = self.create_request(ranges.into_iter().map(|range| [range]));
         let change = Change::Write { record, if_unchanged_since: None };
         let commit = Commit { header, file: self.file, fence_count: 0, change };
         self.call_log(CommitRequest::from(commit)).await?;
@@ -92,27 +130,40 @@ impl Writer {
         let runs = plan.runs.iter().filter(|run| run.source != RunSource::Zeros);
         let extents: RangeSet<_> =
             runs.map(|run| run.rows.offset..run.rows.get_bounds().end).collect();
-        let (header, record) = self
-            .create_request(extents.iter().map(|extent| ByteRange::new(extent.start, extent.end)));
+        let ranges = extents.iter().map(|extent| ByteRange::new(extent.start, extent.end));
+        let (header, record) = self.create_request([ranges]);
         let (version, cleared) = (plan.version, vec![range]);
         Ok(self
             .call_log(CommitImage { header, file, version, cleared, record, copies: vec![] })
             .await?)
     }
 
-    /// Returns a request that settles the earlier ones, and maps `ranges` to one new piece.
+    /// Returns a request that settles the earlier ones, and maps each list of ranges in `pieces` to
+    /// a new piece.
     fn create_request(
         &mut self,
-        ranges: impl IntoIterator<Item = ByteRange>,
+        pieces: impl IntoIterator<Item = impl IntoIterator<Item = ByteRange>>,
     ) -> (RequestHeader, Record) {
-        let (sequence, mut record, mut length) = (self.next_sequence, Record::default(), 0);
-        self.next_sequence.0 += 2;
-        for range in ranges {
-            record.runs.push(Run { rows: range.into(), piece_index: 0, piece_offset: length });
-            length += range.len() as u32;
+        let settled = std::iter::once(Sequence(0)..self.next_sequence).collect();
+        let mut record = Record::default();
+        for (ranges, piece_index) in pieces.into_iter().zip(0..) {
+            let (sequence, mut length) = (self.allocate_sequence(), 0);
+            for range in ranges {
+                record.runs.push(Run { rows: range.into(), piece_index, piece_offset: length });
+                length += range.len() as u32;
+            }
+            record.pieces.push(UploadedPiece {
+                sequence,
+                storage_group: StorageGroupId(0),
+                length,
+            });
         }
-        record.pieces.push(UploadedPiece { sequence, storage_group: StorageGroupId(0), length });
-        let settled = std::iter::once(Sequence(0)..sequence).collect();
-        (RequestHeader { lease: self.lease.into(), sequence: sequence.next(), settled }, record)
+        let sequence = self.allocate_sequence();
+        (RequestHeader { lease: self.lease.into(), sequence, settled }, record)
+    }
+
+    fn allocate_sequence(&mut self) -> Sequence {
+        let next_sequence = self.next_sequence.next();
+        std::mem::replace(&mut self.next_sequence, next_sequence)
     }
 }

@@ -8,7 +8,7 @@ use piecelog_proto::{FileKey, Request, Result};
 use tokio::time::Instant;
 
 use crate::commit_recovery::CommitObserver;
-use crate::lease::{Lease, LeaseError, SequenceGuard};
+use crate::lease::{Lease, SequenceGuard};
 use crate::locks::RequiredLocks;
 use crate::session::Session;
 
@@ -75,9 +75,10 @@ impl File {
         build_request: impl Fn(RequestHeader) -> R,
     ) -> Result<(R::Response, SequenceGuard)> {
         loop {
-            match self.acquire_lease(deadline).await?.send_request(deadline, &build_request).await {
-                Err(LeaseError::Ended) if Instant::now() < deadline => {}
-                result => return Ok(result?),
+            let lease = self.acquire_lease(deadline).await?;
+            let result = lease.send_request(deadline, &build_request).await;
+            if !lease.needs_repetition(&result, deadline) {
+                return Ok(result?);
             }
         }
     }

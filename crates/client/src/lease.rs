@@ -204,6 +204,21 @@ impl Lease {
         result
     }
 
+    /// Returns whether the request that gave `result` must be repeated under a new lease.
+    pub(crate) fn needs_repetition<T>(
+        &self,
+        result: &Result<T, LeaseError>,
+        deadline: Instant,
+    ) -> bool {
+        let is_unapplied = matches!(result, Err(LeaseError::Ended));
+        assert!(
+            !is_unapplied || self.is_ended(),
+            "I2: a request is repeated, although its lease {} has not ended",
+            self.id
+        );
+        is_unapplied && Instant::now() < deadline
+    }
+
     fn mark_ended(&self) {
         let _ = self.end.set(());
     }
@@ -293,6 +308,9 @@ fn compress_sequences(sequences: &mut [Sequence]) -> SettledSequences {
 
 #[cfg(test)]
 mod tests {
+    use piecelog_rpc::{ClusterAccess, ConnectionPool, PoolOptions};
+    use piecelog_runtime::Environment;
+
     use super::*;
 
     /// Returns the kind of the error, or `None` if the request may be repeated under a new lease.
@@ -323,5 +341,15 @@ mod tests {
     fn consecutive_sequences_become_one_range() {
         let ranges = compress_sequences(&mut [7, 3, 2, 4].map(Sequence));
         assert_eq!(ranges[..], [Sequence(2)..Sequence(5), Sequence(7)..Sequence(8)]);
+    }
+
+    #[tokio::test]
+    #[should_panic = "I2: a request is repeated"]
+    async fn a_repetition_beside_an_active_lease_stops_the_process() {
+        let (environment, access) = (Environment::from_current_runtime(), ClusterAccess::default());
+        let pool = ConnectionPool::new(environment, &access, PoolOptions::default()).unwrap();
+        let handle = LeaseHandle { id: LeaseId(1), secret: None };
+        let lease = Lease::new(ClusterRouter::new(pool), GroupId(1), handle);
+        lease.needs_repetition::<()>(&Err(LeaseError::Ended), Instant::now());
     }
 }

@@ -50,7 +50,7 @@ impl Drop for RunningFill<'_> {
 }
 
 impl NamespaceCache {
-    /// It caches only while [`Self::maintain_lease`] runs.
+    /// The cache keeps entries only while [`Self::maintain_lease`] runs.
     pub fn new(client: Client) -> Self {
         let (content, running_fills, lease_request, is_used) = Default::default();
         Self { client, content, running_fills, lease_request, is_used }

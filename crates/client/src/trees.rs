@@ -3,6 +3,7 @@
 mod copies;
 mod diff;
 mod live_tree;
+mod staging;
 mod tagged_tree;
 mod tags;
 

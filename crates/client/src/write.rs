@@ -109,9 +109,9 @@ impl File {
         let deadline = self.session.compute_deadline();
         let result = loop {
             let lease = self.acquire_lease(deadline).await?;
-            match self.send_commit(&lease, change.clone(), deadline).await {
-                Err(LeaseError::Ended) if Instant::now() < deadline => {}
-                result => break result?,
+            let result = self.send_commit(&lease, change.clone(), deadline).await;
+            if !lease.needs_repetition(&result, deadline) {
+                break result?;
             }
         };
         self.session.observe_version(self.key, result.version);

@@ -17,11 +17,13 @@ use piecelog_proto::cluster::{
 };
 use piecelog_proto::control::{FinishVoterChange, GroupAssignment, VoterChange};
 use piecelog_proto::membership::{ChangeNode, NodeChange, UpgradeFormat};
+use piecelog_proto::repair::StorageCommand;
 use piecelog_proto::{
-    GroupId, MIN_FORMAT_VERSION, NodeId, Result, RpcError, format_error, require,
+    Epoch, GroupId, MIN_FORMAT_VERSION, NodeId, Result, RpcError, format_error, require,
 };
 use serde::{Deserialize, Serialize};
 
+use crate::storage_commands::{apply_storage_commands, update_site_requirement};
 use crate::validation::{validate_log_nodes, validate_role_counts, validate_settings};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -130,6 +132,7 @@ impl Membership {
         let mut map = ClusterMap::clone(&self.map);
         let output = update(&mut map);
         if map != *self.map {
+            update_site_requirement(&mut map, Epoch(self.map.version + 1));
             map.record_changes(&self.map);
             self.map = Arc::new(map);
         }
@@ -243,7 +246,12 @@ impl Membership {
             if let Some(predecessor) = predecessor {
                 set_state(map, predecessor, map.nodes[&predecessor].state.get_final_state());
             }
+            let is_site_changed = map.nodes.get(&node).is_some_and(|known| known.site != info.site);
             map.nodes.insert(node, NodeInfo { state, ..info });
+            // A client with an older map would take the node's groups to span the same sites as before.
+            if is_site_changed {
+                apply_storage_commands(map, &[StorageCommand::Rejoin { node }]);
+            }
         });
         Ok(())
     }

@@ -20,7 +20,26 @@ pub fn apply_storage_commands(map: &mut ClusterMap, commands: &[StorageCommand])
             map.version = new_epoch.0;
         }
     }
+    update_site_requirement(map, new_epoch);
     new_epoch
+}
+
+/// Updates [`ClusterMap::requires_site_redundancy`] as part of the change that begins `new_epoch`. Each
+/// group that then accepts no uploads begins that epoch, so that it refuses clients with an older map.
+pub(crate) fn update_site_requirement(map: &mut ClusterMap, new_epoch: Epoch) {
+    let is_required = map.list_storage_sites().len() > 1
+        && (map.requires_site_redundancy || map.has_replicated_group_across_sites());
+    if is_required == map.requires_site_redundancy {
+        return;
+    }
+    (map.requires_site_redundancy, map.version) = (is_required, new_epoch.0);
+    for id in Vec::from_iter(map.storage_groups.keys().copied()) {
+        let group = &map.storage_groups[&id];
+        if is_required && !map.spans_sites(group) && group.current.epoch < new_epoch {
+            let members = group.current.members.clone();
+            map.storage_groups.entry(id).and_modify(|group| begin_epoch(group, new_epoch, members));
+        }
+    }
 }
 
 /// Returns `None` if the command has no effect.

@@ -200,6 +200,9 @@ struct Planner<'a, 'b> {
     candidates: Candidates<'a>,
     /// The members that each subset of a coded group should have.
     target_members: BTreeMap<StorageGroupId, &'a [NodeId]>,
+    /// Whether uploads depend on the groups without mirrors. Such a group then keeps a member that
+    /// must leave, unless the replacement also lets it span sites.
+    must_keep_sites: bool,
     plan: &'a mut Plan<'b>,
 }
 
@@ -221,7 +224,10 @@ impl<'a, 'b> Planner<'a, 'b> {
                 group.subsets.iter().copied().zip(group.current.members.chunks(REPLICA_COUNT))
             })
             .collect();
-        Self { map, scheme, expired_nodes, candidates, target_members, plan }
+        let must_keep_sites = map.requires_site_redundancy
+            && scheme == RedundancyScheme::REPLICATED
+            && !map.storage_groups.values().any(|group| group.scheme.is_mirrored);
+        Self { map, scheme, expired_nodes, candidates, target_members, must_keep_sites, plan }
     }
 
     fn list_groups(&self) -> impl Iterator<Item = (StorageGroupId, &'a StorageGroup)> + use<'a> {
@@ -360,12 +366,21 @@ impl<'a, 'b> Planner<'a, 'b> {
         let mut others = group.current.members.clone();
         others.retain(|&member| member != old_member);
         let targets = self.target_members.get(&id).copied().unwrap_or_default();
+        let (map, domains) = (self.map, candidates.domains);
+        let move_site = domains.find_move_site(old_member);
+        let has_suitable_site = |&node: &NodeId| match reason {
+            Reason::Departure if self.must_keep_sites && map.spans_sites(group) => {
+                others.iter().all(|&other| map.get_site(other) != map.get_site(node))
+            }
+            Reason::Departure => true,
+            _ => move_site.accepts(domains.get_location(node)),
+        };
         // The target members, and then the nodes that have fewer than `group_limit` groups.
         let list_nodes = |group_limit| {
             (targets.iter().copied())
                 .filter(|&node| candidates.may_join(&others, node))
                 .chain(candidates.list_eligible(&others, group_limit))
-                .filter(|&node| !group.current.members.contains(&node))
+                .filter(|node| !group.current.members.contains(node) && has_suitable_site(node))
                 // Without space, such a node could neither complete the change nor return to its slot.
                 .filter(|&node| {
                     !has_other_slot(group, old_member, node)

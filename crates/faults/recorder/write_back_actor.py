@@ -49,7 +49,7 @@ class WriteBackActor(MountActor):
         return f"{self.workload.directory}/buffered-{random.randrange(FILE_COUNT)}"
 
     def run_burst(self, _: SharedFile) -> None:
-        """It ignores failures, as some programs do."""
+        """A burst ignores failures, as some programs do."""
         path = self.choose_path()
         with open_descriptor(self.get_local_path(path), os.O_CREAT | os.O_RDWR) as descriptor:
             opened_us = self.workload.history.read_time_us()

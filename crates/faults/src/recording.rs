@@ -3,12 +3,13 @@
 use std::cell::Cell;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use clap::Args;
 use futures::FutureExt;
 use futures::future::{OptionFuture, join, join_all};
+use piecelog_admin::{Health, collect_cluster_status};
 use piecelog_check::{
     CheckOptions, CheckReport, Entry, Recorder, WorkloadOptions, check_history, format_history,
     parse_history, read_back, repeat_failed_reads, run_client,
@@ -62,9 +63,17 @@ pub struct RecordArguments {
     time: TimeArguments,
 }
 
-/// Prints a line once it has started.
+/// Prints a line once it has started. SIGTERM ends the recording, and SIGINT discards it.
 #[tokio::main(flavor = "current_thread")]
 pub async fn record_history(arguments: &RecordArguments) -> anyhow::Result<()> {
+    let mut interrupt = signal(SignalKind::interrupt())?;
+    tokio::select! {
+        result = Box::pin(run_recording(arguments)) => result,
+        _ = interrupt.recv() => bail!("the recording was interrupted"),
+    }
+}
+
+async fn run_recording(arguments: &RecordArguments) -> anyhow::Result<()> {
     let termination = signal(SignalKind::terminate())?;
     let time_source = Arc::new(arguments.time.open_source()?);
     let recorder = create_recorder(arguments.clock, time_source.clone());
@@ -236,6 +245,21 @@ pub fn load_histories(paths: &[PathBuf]) -> anyhow::Result<Vec<Entry>> {
     Ok(history)
 }
 
+/// Returns the problems of a cluster that has been unavailable for [`FINAL_READ_TIMEOUT`]. The final
+/// read of each file would otherwise take its whole timeout.
+async fn wait_for_lasting_outage(client: &Client) -> Vec<String> {
+    let mut available_time = Instant::now();
+    loop {
+        tokio::time::sleep(FINAL_READER_INTERVAL).await;
+        let status = collect_cluster_status(client).await;
+        if status.health != Health::Unavailable {
+            available_time = Instant::now();
+        } else if available_time.elapsed() >= FINAL_READ_TIMEOUT {
+            return status.problems;
+        }
+    }
+}
+
 /// Reads back every file of `history`, prints the result of the check, and fails on a violation.
 #[tokio::main(flavor = "current_thread")]
 pub async fn verify_history(
@@ -249,7 +273,13 @@ pub async fn verify_history(
     recorder.add_entries(history);
     let client = connect_client(config, SETUP_TIMEOUT).await?;
     tokio::time::sleep(2 * clock_skew).await;
-    read_back(&Environment::from_current_runtime(), &client, &recorder, &Default::default()).await;
+    let (environment, options) = (Environment::from_current_runtime(), Default::default());
+    tokio::select! {
+        () = read_back(&environment, &client, &recorder, &options) => {}
+        problems = wait_for_lasting_outage(&client) => {
+            bail!("the cluster has been unavailable for {FINAL_READ_TIMEOUT:?}: {problems:#?}")
+        }
+    }
     let report =
         check_history(&recorder.take_history(), &CheckOptions { clock_skew, ..Default::default() });
     println!("{report}");

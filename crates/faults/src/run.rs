@@ -7,7 +7,7 @@ use std::io::{BufRead, BufReader};
 use std::ops::Range;
 use std::path::PathBuf;
 use std::process::{Command, ExitStatus, Stdio};
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::OnceLock;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
@@ -72,6 +72,14 @@ pub struct RunArguments {
     interfaces: InterfaceArguments,
 }
 
+/// How the injection of the faults has ended.
+#[derive(PartialEq)]
+enum Outcome {
+    Recovered,
+    /// The cluster may stay unavailable, so nothing waits for it.
+    Failed,
+}
+
 /// A process that records a history.
 struct RecorderProcess {
     process: ChildProcess,
@@ -108,16 +116,16 @@ impl RecorderProcess {
         })
     }
 
-    fn terminate(&mut self) -> anyhow::Result<ExitStatus> {
+    fn stop(&mut self, signal: Signal) -> anyhow::Result<ExitStatus> {
         if self.process.0.try_wait()?.is_none() {
-            self.process.send_signal(Signal::TERM)?;
+            self.process.send_signal(signal)?;
             self.process.send_signal(Signal::CONT)?;
         }
         Ok(self.process.0.wait()?)
     }
 
     fn finish(mut self) -> anyhow::Result<Vec<Entry>> {
-        let status = self.terminate()?;
+        let status = self.stop(Signal::TERM)?;
         ensure!(status.success(), "a recording process failed with {status}");
         let mut history = load_histories(std::slice::from_ref(&self.history_path))?;
         history.extend(self.isolations_us.iter().map(|interval| Entry::RecorderIsolation {
@@ -135,10 +143,11 @@ impl RecorderProcess {
     }
 }
 
-/// SIGKILL would leave the recorder's mount and gateways running.
+/// SIGKILL would leave the recorder's mount and gateways running, and after SIGTERM it would repeat
+/// the reads that an unavailable group fails.
 impl Drop for RecorderProcess {
     fn drop(&mut self) {
-        let _ = self.terminate();
+        let _ = self.stop(Signal::INT);
     }
 }
 
@@ -153,11 +162,12 @@ pub fn run_faults(arguments: &RunArguments) -> anyhow::Result<CheckReport> {
         let start_recorder = |index| RecorderProcess::start(cluster, index, &arguments.interfaces);
         let mut recorders: Vec<_> =
             (0..RECORDER_COUNT).map(start_recorder).collect::<Result<_, _>>()?;
-        let (cli, is_finished) = (cluster.cli.clone(), AtomicBool::new(false));
+        let (cli, outcome) = (cluster.cli.clone(), OnceLock::new());
         std::thread::scope(|scope| {
-            let load = scope.spawn(|| run_benchmarks(&cli, arguments, &is_finished));
+            let load = scope.spawn(|| run_benchmarks(&cli, arguments, &outcome));
             let result = inject_faults(cluster, &mut recorders, arguments);
-            is_finished.store(true, Ordering::Relaxed);
+            outcome
+                .get_or_init(|| if result.is_ok() { Outcome::Recovered } else { Outcome::Failed });
             result.and(load.join().expect("the load does not panic"))
         })?;
         let histories: Vec<_> =
@@ -235,7 +245,7 @@ fn inject_faults(
 fn run_benchmarks(
     cli: &Cli,
     arguments: &RunArguments,
-    is_finished: &AtomicBool,
+    outcome: &OnceLock<Outcome>,
 ) -> anyhow::Result<()> {
     let bench_arguments = format!(
         "--rate {} --duration {}ms --warmup 0s --clients 32 --processes 2 --write-size {} \
@@ -246,8 +256,9 @@ fn run_benchmarks(
         arguments.file_size
     );
     let (mut write_count, mut verified_bytes, mut error_count) = (0, 0, 0);
-    while !is_finished.load(Ordering::Relaxed) {
-        let report = Benchmark::start(cli, &bench_arguments)?.wait_for_report()?;
+    while outcome.get().is_none() {
+        let benchmark = Benchmark::start(cli, &bench_arguments)?;
+        let report = benchmark.wait_for_report(|| outcome.get() == Some(&Outcome::Failed))?;
         // Only a full disk may cause errors, because the timeout outlasts every fault.
         let has_unexpected_errors = report.error_count > 0 && arguments.cluster.disk_size.is_none();
         ensure!(

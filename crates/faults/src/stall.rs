@@ -89,7 +89,7 @@ fn measure_stall(
         let rng = SmallRng::seed_from_u64(1);
         Injection { cluster, targets, recorder: None, duration: FAULT_DURATION, rng }.run(fault)?;
     }
-    let report = benchmark.wait_for_report()?;
+    let report = benchmark.wait_for_report(|| false)?;
     cluster.wait_until_redundant()?;
     println!(
         "| {} | {:.0} | {:.1} | {:.1} | {} | {} |",

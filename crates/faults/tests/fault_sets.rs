@@ -44,3 +44,16 @@ fn promises_hold_when_sites_fail() {
     let options = ["--nodes=9", "--log-nodes=3", "--sites=a,b,c,a,b,a,b,a,b"];
     run_faults_with_options("cut-off-site,kill-site-after-lag,alternate-sites", &options);
 }
+
+#[test]
+fn a_run_ends_with_a_report_when_a_group_stays_unavailable() {
+    // Two of three voters fail.
+    let output = Command::new(env!("CARGO_BIN_EXE_piecelog-faults"))
+        .args(["run", "--rate=200", "--max-fault-duration=2s", "--faults=fail-two-voters"])
+        .args(["--nodes=6", "--log-nodes=3"])
+        .output()
+        .expect("piecelog-faults starts");
+    let messages = String::from_utf8_lossy(&output.stderr);
+    assert_eq!(output.status.code(), Some(1), "{messages}");
+    assert!(messages.contains("a majority refused a write"), "{messages}");
+}

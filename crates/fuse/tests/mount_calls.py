@@ -3,6 +3,7 @@
 import ctypes
 import errno
 import os
+import select
 import struct
 import threading
 from contextlib import contextmanager, suppress
@@ -18,6 +19,7 @@ WITHOUT_FANOTIFY += ["--inject=fanotify_init:error=EPERM"]
 # These numbers are those of x86-64.
 SYS_IO_SETUP, SYS_IO_DESTROY, SYS_IO_GETEVENTS, SYS_IO_SUBMIT = range(206, 210)
 IOCB_CMD_PREAD, IOCB_CMD_PWRITE = range(2)
+FAN_CLASS_PRE_CONTENT, FAN_MARK_ADD, FAN_ACCESS_PERM = 8, 1, 0x20000
 IOCB_STRUCTURE = struct.Struct("12xIH2xIQQq16x")
 FLOCK_STRUCTURE = struct.Struct("hhqqi")
 
@@ -63,6 +65,24 @@ def copy_range(source, path, offset, length):
     with path.with_name("copy").open("w+b") as target:
         os.copy_file_range(source, target.fileno(), length, offset, 0)
         return target.read()
+
+
+@contextmanager
+def delay_copy(executor, source, path, offset):
+    """Yield the future of a copy, which has used the kernel's size but has yet to reach the mount."""
+    library = ctypes.CDLL(None)
+    with (
+        open(library.fanotify_init(FAN_CLASS_PRE_CONTENT, os.O_RDWR), "rb", buffering=0) as group,
+        path.with_name("copy").open("wb") as target,
+    ):
+        mask = ctypes.c_uint64(FAN_ACCESS_PERM)
+        assert library.fanotify_mark(group.fileno(), FAN_MARK_ADD, mask, source, None) == 0
+        copy = executor.submit(os.copy_file_range, source, target.fileno(), MIB, offset)
+        wait_until(lambda: select.select([group], [], [], 0)[0])
+        yield copy
+        # Closing the group allows the event.
+        group.close()
+        copy.exception()
 
 
 def submit_call(command, descriptor, buffer, offset, flags=0):

@@ -94,3 +94,16 @@ def test_cached_version_is_copied_after_it_has_expired(path, file):
             time.sleep(0.2)
             assert os.copy_file_range(source.fileno(), target.fileno(), 100, 1) == 4
         assert path.with_name("copy").read_bytes() == b"ld %d" % step
+
+
+def test_first_read_of_a_small_file_needs_no_pin(private_cluster, start_mount):
+    writer, reader = (start_mount(cluster=private_cluster).path / "module.py" for _ in range(2))
+
+    def reads_without_a_pin():
+        writer.write_text(text := str(time.time()))
+        old_counts = count_requests(private_cluster)
+        assert reader.read_text() == text
+        return not (count_requests(private_cluster) - old_counts)["AcquirePin"]
+
+    # On a loaded machine, the fetch can take too long.
+    wait_until(reads_without_a_pin)

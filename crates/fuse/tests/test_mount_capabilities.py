@@ -1,8 +1,10 @@
 """The options for a mount without capabilities neither overwrite data nor return old bytes."""
 
 import errno
+import fcntl
 import mmap
 import os
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 
 import pytest
@@ -13,6 +15,7 @@ from mount_calls import (
     WITHOUT_PTRACE,
     allow_refusal,
     copy_range,
+    delay_copy,
     expect_error,
     open_failing,
     read_with_sendfile,
@@ -27,6 +30,15 @@ NEEDS_ROOT = pytest.mark.skipif(os.geteuid() != 0, reason="only root has a capab
 @pytest.fixture
 def untraced_path(start_mount, file):
     return start_mount("--allow-split-calls", launcher=WITHOUT_PTRACE).path / file.path[1:]
+
+
+def update_size(descriptor, method):
+    {
+        "fstat": lambda: os.fstat(descriptor),
+        "seek": lambda: os.lseek(descriptor, 0, os.SEEK_END),
+        "lock": lambda: fcntl.lockf(descriptor, fcntl.LOCK_SH),
+        "write": lambda: os.pwrite(descriptor, b"x", 100),
+    }[method]()
 
 
 @NEEDS_ROOT
@@ -64,6 +76,59 @@ def test_copy_of_an_unknown_caller_does_not_end_at_the_cached_size(untraced_path
                 assert copy_range(source.fileno(), untraced_path, offset, MIB) == b"x"
             except PermissionError:
                 assert copy_range(source.fileno(), untraced_path, offset, MIB) == b"x"
+
+
+@NEEDS_ROOT
+@pytest.mark.parametrize("is_first_call", [False, True])
+@pytest.mark.parametrize("update", ["fstat", "seek", "lock", "write"])
+def test_copy_of_an_unknown_caller_does_not_end_at_a_size_that_another_thread_raises(
+    untraced_path, file, update, is_first_call
+):
+    with untraced_path.open("r+b") as stream, ThreadPoolExecutor(1) as executor:
+        source = stream.fileno()
+        if not is_first_call:
+            assert executor.submit(os.pread, source, 1, 0).result() == b""
+        file.append(b"data")
+        with delay_copy(executor, source, untraced_path, 0) as copy:
+            update_size(source, update)
+        assert isinstance(copy.exception(), PermissionError)
+        assert executor.submit(copy_range, source, untraced_path, 0, 4).result() == b"data"
+
+
+@NEEDS_ROOT
+@pytest.mark.parametrize("update", ["fstat", "seek", "lock", "write"])
+def test_read_of_an_unknown_caller_succeeds_after_its_thread_has_raised_the_size(
+    untraced_path, file, update
+):
+    file.append(b"old")
+    with untraced_path.open("r+b") as stream:
+        assert os.pread(stream.fileno(), 3, 0) == b"old"
+        file.append(b"new")
+        update_size(stream.fileno(), update)
+        assert os.pread(stream.fileno(), 6, 0) == b"oldnew"
+
+
+@NEEDS_ROOT
+@pytest.mark.parametrize("call", ["ftruncate", "fallocate", "copy_file_range"])
+def test_read_of_an_unknown_caller_succeeds_after_its_thread_has_extended_the_file(
+    untraced_path, client, directory, call
+):
+    client.create(f"{directory}/source").write(0, bytes(3))
+    with untraced_path.open("r+b") as stream, untraced_path.with_name("source").open() as source:
+        {
+            "ftruncate": lambda: os.ftruncate(stream.fileno(), 3),
+            "fallocate": lambda: os.posix_fallocate(stream.fileno(), 0, 3),
+            "copy_file_range": lambda: os.copy_file_range(source.fileno(), stream.fileno(), 3),
+        }[call]()
+        assert os.pread(stream.fileno(), 4, 0) == bytes(3)
+
+
+@NEEDS_ROOT
+def test_allow_cached_size_accepts_each_read_of_an_unknown_caller(start_mount, file):
+    mount = start_mount("--allow-split-calls", "--allow-cached-size", launcher=WITHOUT_PTRACE)
+    with open(f"{mount.path}{file.path}", "r+b") as stream:
+        file.append(b"new")
+        assert os.pread(stream.fileno(), 3, 0) == b"new"
 
 
 def test_mount_without_fanotify_caches_no_page_of_the_latest_version(start_mount, file):

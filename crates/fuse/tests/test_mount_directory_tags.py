@@ -102,9 +102,20 @@ def test_a_path_through_an_ended_tag_is_stale_and_not_absent(path, client, direc
     assert Path(f"{path.parent}@step-1/grid").read_bytes() == b"data"
 
 
-@pytest.mark.xfail(strict=True, raises=OSError, reason="ended versions have no directory")
+def test_an_ended_tag_is_stale_after_the_removal_of_its_directory(path, client, directory):
+    client.create(f"{directory}/run/grid")
+    version = client.add_directory_tag(f"{directory}/run", "step-1")
+    client.remove_directory_tag(f"{directory}/run", "step-1")
+    client.remove_tree(f"{directory}/run")
+    for selector in ["step-1", "step-*", version]:
+        with pytest.raises(OSError, match="Stale"):
+            (path.with_name(f"run@{selector}") / "grid").read_bytes()
+    path.with_name("run@step-2").mkdir()
+
+
 def test_a_name_may_end_with_the_tag_version_of_another_directory(path, client, directory):
     path.with_name("job").mkdir()
+    client.add_directory_tag(f"{directory}/job", "own")
     version = client.add_directory_tag(directory, "step-1")
     client.remove_directory_tag(directory, "step-1")
     path.with_name(f"job@{version}").mkdir()

@@ -4,17 +4,16 @@ import errno
 import fcntl
 import json
 import os
-import signal
 import subprocess
 import time
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import ExitStack, contextmanager, nullcontext, suppress
 from pathlib import Path
 from threading import Barrier, Event
 
 import pytest
 from cluster_fixtures import Cluster, wait_until
-from mount_calls import FLOCK_STRUCTURE, MIB, expect_error, open_failing
+from mount_calls import FLOCK_STRUCTURE, MIB, expect_error, open_failing, submit_blocked_call
 from process_helpers import pause_cluster, pause_processes
 
 import piecelog
@@ -263,7 +262,8 @@ def test_revoked_lock_outside_the_pid_namespace_stops_no_other_user(
         assert [subprocess.call(command, cwd=directory, user=user) for user in (0, 2001)] == [1, 0]
 
 
-def test_fstat_of_a_locked_file_works_without_the_root_group(start_mount, tmp_path):
+@pytest.mark.parametrize("is_locked", [False, True])
+def test_fstat_without_the_root_group_shows_no_old_link_count(start_mount, tmp_path, is_locked):
     def run_json_command(*arguments):
         return json.loads(cluster.run_command(*arguments, "--json"))
 
@@ -290,34 +290,21 @@ def test_fstat_of_a_locked_file_works_without_the_root_group(start_mount, tmp_pa
         log_group = min(members.values(), key=lambda names: len(names & members[0]))
         killed_names = set(sorted(members[0], key=lambda name: name in log_group)[:2])
         names = create_surviving_files()
-        mount = start_mount("--timeout", "8s", cluster=cluster)
-        remover_mount = start_mount(cluster=cluster)
-        kept, removed = (stack.enter_context((mount.path / next(names)).open()) for _ in range(2))
-        removed_path = remover_mount.path / os.path.basename(removed.name)
-        predecessor = stack.enter_context(removed_path.open("r+"))
-        other = stack.enter_context((remover_mount.path / os.path.basename(kept.name)).open())
-        fcntl.flock(predecessor, fcntl.LOCK_EX)
-        removed_path.unlink()
+        name = next(names)
+        stream = stack.enter_context((start_mount(cluster=cluster).path / name).open("r+b", 0))
+        cluster.run_command("rm", f"/{name}")
 
         nodes = json.loads((cluster.directory / "cluster.json").read_text())["nodes"]
-        for index, node in enumerate(nodes):
-            if node["name"] in killed_names:
-                cluster.kill_node(index)
-        # These calls have the default timeout, and wait for any election.
-        fcntl.flock(predecessor, fcntl.LOCK_UN)
-        fcntl.flock(other, fcntl.LOCK_SH)
-        # The lock below is granted only once the lease of the marker has ended.
-        fcntl.lockf(predecessor, fcntl.LOCK_EX)
-        remover_mount.process.send_signal(signal.SIGSTOP)
-        stack.callback(remover_mount.process.send_signal, signal.SIGCONT)
-        fcntl.lockf(removed, fcntl.LOCK_SH)
-
-        fcntl.lockf(kept, fcntl.LOCK_SH)
-        fcntl.flock(kept, fcntl.LOCK_SH)
-        assert os.fstat(kept.fileno()).st_nlink == 1
-        fcntl.flock(removed, fcntl.LOCK_EX)
-        with expect_error(errno.EIO):
-            os.fstat(removed.fileno())
+        executor = stack.enter_context(ThreadPoolExecutor())
+        with pause_processes(*(node["pid"] for node in nodes if node["name"] in killed_names)):
+            if is_locked:
+                fcntl.flock(stream, fcntl.LOCK_EX)
+            status = submit_blocked_call(executor, os.fstat, stream.fileno())
+            stream.truncate(3)
+            assert os.lseek(stream.fileno(), 0, os.SEEK_END) == 3
+            assert os.pread(stream.fileno(), 4, 0) == bytes(3)
+            assert not wait([status], timeout=2).done
+        assert status.result().st_nlink == 0
 
 
 @pytest.mark.parametrize("is_requested", [False, True])

@@ -95,6 +95,7 @@ fn is_from_client(command: &Command) -> bool {
             | Command::AdvanceClock { .. }
             | Command::RecoverFromMinority
             | Command::BeginEpoch(_)
+            | Command::BeginReconciliation { .. }
     )
 }
 

@@ -51,6 +51,15 @@ fn parse_file_key(text: &str) -> HttpResult<FileKey> {
     parse().ok_or_else(|| HttpError::from_bad_request(format!("file {text:?} must be GROUP-ID")))
 }
 
+/// Other unknown parameters are ignored, but these would silently select the latest version.
+fn check_parameter_name(name: &str) -> HttpResult<()> {
+    if name != "version" && ["version", "tag"].contains(&name.to_ascii_lowercase().as_str()) {
+        let message = format!("unknown parameter {name:?}; expected version=NUMBER or version=TAG");
+        return Err(HttpError::from_bad_request(message));
+    }
+    Ok(())
+}
+
 /// Like [`Query`], with a JSON error.
 pub(crate) struct Parameters<T>(pub(crate) T);
 
@@ -88,6 +97,8 @@ impl FromRequestParts<SharedState> for FileRequest {
         let path = path.map_err(HttpError::from_bad_request)?.map(|path| path.0);
         let Parameters(FileParameters { version, file, cluster }) =
             Parameters::from_request_parts(parts, state).await?;
+        let Parameters::<QueryPairs>(pairs) = Parameters::from_request_parts(parts, state).await?;
+        pairs.iter().try_for_each(|(name, _)| check_parameter_name(name))?;
         let cluster_id = state.client.router().get_public_id();
         if let Some(other_id) = cluster.filter(|&id| id != cluster_id.0) {
             return Err(format_error!(

@@ -57,13 +57,11 @@ fn run_scenario(scenario: impl AsyncFnOnce(&Client, SharedState, FileRequest)) {
     });
 }
 
-/// Renames a file of 7 bytes over `PATH`. A second name keeps it usable after its own replacement,
-/// which would otherwise move it to the trash.
+/// Renames a file of 7 bytes over `PATH`. Its tag keeps it readable after its own replacement.
 async fn publish_file(publisher: &Client, tag_name: &str) {
     let file = publisher.create("/new", false).await.unwrap();
     file.truncate(7).await.unwrap();
     add_tag(&file, tag_name).await;
-    publisher.create_hard_link("/new", &format!("/link-{}", file.key().id)).await.unwrap();
     publisher.rename("/new", PATH, true).await.unwrap();
 }
 

@@ -25,6 +25,11 @@ def test_download_of_the_latest_version_names_an_immutable_url(gateway, client, 
     assert gateway.send_request(first.headers["Content-Location"]).content == data
 
 
+@pytest.mark.parametrize(("name", "expected"), [("Version", 400), ("tag", 400), ("nonce", 200)])
+def test_misspelled_selector_gives_no_latest_version(gateway, file, path, name, expected):
+    assert gateway.send_request(f"/files{path}?{name}=0").status_code == expected
+
+
 def test_selectors_and_head(gateway, file, path):
     for step in [1, 2]:
         file.add_tag(f"step-{step}", file.append(str(step).encode()).version)

@@ -194,7 +194,6 @@ def test_download_delivers_the_row_under_the_pointer(page, gateway, client, dire
         successor.append(b"another file")
     successor.add_tag("successor")
     client.rename(successor.path, file.path, replace=True)
-    client.restore_from_trash(file.path, f"{directory}/old")
     expect(page.get_by_label("Tags")).to_contain_text("successor")
     with page.expect_download() as download:
         page.mouse.down()

@@ -24,6 +24,7 @@ use piecelog_proto::publication::{
     AddTag, JoinCollectiveTag, RemoveTag, SetRetention, UntaggedFile, VersionChange,
 };
 use piecelog_proto::quota::UpdateAccounts;
+use piecelog_proto::reconciliation::ReconciliationStep;
 use piecelog_proto::trash::{RestoreHistory, TrashHistory};
 use piecelog_proto::{Error, FileId, LeaseId, Version};
 use serde::{Deserialize, Serialize};
@@ -94,7 +95,8 @@ pub enum Command {
     /// Like [`Self::BeginEpoch`], with a constant distance. Only logs of formats 1 to 3 have it.
     RecoverFromMinority,
     /// Lets a replica that may lack committed entries continue alone. It ends all leases, discards
-    /// their results, fences all files, and skips all numbers that may have been used.
+    /// their results, fences all files, skips all numbers that may have been used, and requires a
+    /// reconciliation.
     BeginEpoch(CounterSkip),
     /// Gives [`Output::Pending`] while the request waits.
     SetLock(SetLock),
@@ -168,6 +170,13 @@ pub enum Command {
     EndTrees {
         trees: RangeInclusive<u64>,
     },
+    BeginReconciliation {
+        attempt_id: u64,
+    },
+    ContinueReconciliation {
+        attempt_id: u64,
+        step: ReconciliationStep,
+    },
 }
 
 /// A commit whose record has no pieces, and whose runs refer to `data` as piece 0.
@@ -185,6 +194,8 @@ impl Command {
         !matches!(
             self,
             Self::BeginEpoch(_)
+                | Self::BeginReconciliation { .. }
+                | Self::ContinueReconciliation { .. }
                 | Self::RaiseFeatureLevel { .. }
                 | Self::AdvanceClock { .. }
                 | Self::SetIndexLimit { .. }

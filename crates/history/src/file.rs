@@ -47,9 +47,12 @@ pub(crate) struct File {
     pub locks: LockTable,
     /// A deleted file exists only for its pinned versions, and until it is pruned.
     pub is_deleted: bool,
-    /// A trashed file keeps all its data, but only its pinned versions can be read.
+    /// A trashed file keeps all its data, and is charged to no quota.
     #[serde(default)]
     pub is_trashed: bool,
+    /// Applies while `is_trashed` is set.
+    #[serde(default)]
+    pub trash_access: TrashAccess,
     /// The revision of the namespace in the last command that has trashed or restored the file.
     #[serde(default)]
     pub trash_revision: u64,
@@ -63,6 +66,18 @@ pub(crate) struct File {
     timers: OrdSet<(u64, Timer)>,
 }
 
+/// What the handles of a trashed file can do.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum TrashAccess {
+    /// The file was removed, so only its pinned versions can be read.
+    #[default]
+    Pinned,
+    /// The file was replaced, and a write would evade its quota.
+    ReadOnly,
+    /// The file was replaced.
+    Full,
+}
+
 impl File {
     pub fn new(retention: RetentionPolicy, context: &mut Context) -> Self {
         Self {
@@ -72,6 +87,7 @@ impl File {
             locks: LockTable::default(),
             is_deleted: false,
             is_trashed: false,
+            trash_access: TrashAccess::Pinned,
             trash_revision: 0,
             maintenance_ms: None,
             backlog_start_ms: None,
@@ -210,7 +226,18 @@ impl File {
     }
 
     pub fn is_removed(&self) -> bool {
-        self.is_deleted || self.is_trashed
+        self.is_deleted || (self.is_trashed && self.trash_access == TrashAccess::Pinned)
+    }
+
+    pub fn require_writable(&self) -> Result<()> {
+        if self.is_trashed && self.trash_access == TrashAccess::ReadOnly {
+            return Err(format_error!(
+                QuotaExceeded,
+                "a rename has replaced the file, and the trash accepts no write to a file from a \
+                 directory with a quota"
+            ));
+        }
+        Ok(())
     }
 
     /// Iterates over the version of each tag and timed pin.

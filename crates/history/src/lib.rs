@@ -18,6 +18,8 @@ mod deaths;
 mod file;
 mod file_table;
 mod index;
+#[cfg(test)]
+mod invariant_tests;
 mod leases;
 mod options;
 mod owner_map;

@@ -16,6 +16,7 @@ mod prefetch;
 mod queries;
 mod quotas;
 mod reclamation;
+mod reconciliation;
 mod recovery;
 mod requests;
 mod revisions;
@@ -45,6 +46,7 @@ pub use self::image_inputs::{ImageInputs, ImageKey, ImageVersion};
 use self::maintenance::Timer;
 pub use self::pins::PinScanner;
 pub use self::quotas::Shortage;
+use self::reconciliation::ReconciliationPhase;
 pub use self::revisions::Revisions;
 use self::revisions::track_tag_changes;
 pub use self::sealing::ColdBlocks;
@@ -63,6 +65,7 @@ pub struct LogState {
     tombstones: Arc<RangeInclusiveSet<u64>>,
     delegations: OrdMap<FileId, DelegationToken>,
     tree_holds: TreeHolds,
+    reconciliation: ReconciliationPhase,
     /// By deadline.
     timers: OrdSet<(u64, Timer)>,
     has_maintenance_backlog: bool,
@@ -80,6 +83,7 @@ impl LogState {
             tombstones: Arc::default(),
             delegations: OrdMap::new(),
             tree_holds: TreeHolds::default(),
+            reconciliation: ReconciliationPhase::Complete,
             timers: OrdSet::new(),
             has_maintenance_backlog: false,
             busy_files: BusyFiles::default(),
@@ -127,6 +131,7 @@ impl LogState {
     }
 
     fn run_command(&mut self, command: Command) -> Result<Output, RpcError> {
+        self.check_reconciliation(&command)?;
         self.check_delegation(&command)?;
         self.check_allowance(&command)?;
         self.context.budget = Budget(self.context.options.maintenance_budget);
@@ -152,7 +157,14 @@ impl LogState {
                 self.context.feature_level = self.context.feature_level.max(level);
             }
             Command::RecoverFromMinority => self.begin_epoch(|_| recovery::LEGACY_SKIP_COUNT),
-            Command::BeginEpoch(skip) => self.begin_epoch(|next| skip.count_skipped(next)),
+            Command::BeginEpoch(skip) => {
+                self.begin_epoch(|next| skip.count_skipped(next));
+                self.reconciliation = ReconciliationPhase::Required;
+            }
+            Command::BeginReconciliation { attempt_id } => self.begin_reconciliation(attempt_id),
+            Command::ContinueReconciliation { attempt_id, step } => {
+                self.continue_reconciliation(attempt_id, step)?;
+            }
             Command::RecordRename { revision } => self.record_rename(revision),
             Command::CloseTags(request) => self.close_tags(request)?,
             Command::TrashFile(request) => return Ok(self.trash_file(request)),

@@ -14,6 +14,7 @@ use imbl::OrdMap;
 use piecelog_proto::cluster::RetentionPolicy;
 use piecelog_proto::codec::compact;
 use piecelog_proto::publication::ChangeKind;
+use piecelog_proto::reconciliation::LOST_VERSION;
 use piecelog_proto::{InodeId, Result, Version, format_error};
 use serde::{Deserialize, Serialize};
 
@@ -116,6 +117,12 @@ impl VersionLog {
     }
 
     pub fn check_not_skipped(&self, version: Version) -> Result<()> {
+        if version == LOST_VERSION {
+            return Err(format_error!(
+                VersionExpired,
+                "the version of the file in the directory tag was lost in a recovery"
+            ));
+        }
         if self.numbering.is_skipped(version) {
             return Err(format_error!(
                 VersionExpired,

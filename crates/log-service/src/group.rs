@@ -24,6 +24,7 @@ use super::leader::LeaderState;
 use super::long_polls::Subscriptions;
 use super::path_changes::PathChanges;
 use super::query_threads::QueryThreads;
+use super::reconciliation::ReconciliationFlag;
 use super::sealing::IndexGrowth;
 
 pub(super) struct LogGroup {
@@ -53,6 +54,9 @@ pub(super) struct LogGroup {
     is_migrated: AtomicBool,
     /// Every response carries this revision of the tags.
     pub tag_revision: Arc<AtomicU64>,
+    pub reconciliation: Arc<ReconciliationFlag>,
+    /// Set once this replica has found that it is no old copy. That can outlast a request.
+    pub lost_host_check: tokio::sync::OnceCell<()>,
 }
 
 impl LogGroup {
@@ -63,8 +67,11 @@ impl LogGroup {
         query_threads: Arc<QueryThreads>,
     ) -> Self {
         let tag_revision = replica.read_state().share_tag_revision();
+        let reconciliation = replica.read_state().share_reconciliation_flag();
         Self {
             tag_revision,
+            reconciliation,
+            lost_host_check: Default::default(),
             context,
             replica,
             leader_state: Mutex::default(),

@@ -76,6 +76,7 @@ impl LogGroup {
                 () = self.expire_leases(leadership.term) => {}
                 () = self.upload_packs() => {}
                 () = self.resolve_shortages() => {}
+                () = self.request_reconciliations() => {}
             }
             *self.leader_state.lock() = None;
         }

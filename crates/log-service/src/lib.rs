@@ -25,6 +25,7 @@ mod pins;
 mod queries;
 mod query_threads;
 mod quotas;
+mod reconciliation;
 mod sealing;
 mod service_clock;
 mod stale_reads;
@@ -87,6 +88,7 @@ impl LogService {
         routes.add_quota_requests();
         routes.add_delegation_requests();
         routes.add_tree_requests();
+        routes.add_reconciliation_requests();
     }
 
     /// Starts to serve `group`.
@@ -134,7 +136,10 @@ impl GroupRoutes<'_> {
                     .replica
                     .require_undiverged_state()
                     .and_then(|()| group.require_migration())
-                {
+                    .and_then(|()| match find_access_rule(&request) {
+                        Some(AccessRule::File(..)) => group.require_reconciliation(),
+                        _ => Ok(()),
+                    }) {
                     Ok(()) => {
                         // Commits are too frequent for this contended clone, and set their revision themselves.
                         if R::METHOD != CommitRequest::METHOD {

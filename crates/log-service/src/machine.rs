@@ -15,30 +15,45 @@ use piecelog_service::feature_level::FeatureLevels;
 use piecelog_service::lease_timeout::LeaseTimeouts;
 
 use crate::quotas::ShortageQueue;
+use crate::reconciliation::ReconciliationFlag;
 
-/// The second field is at least the tag revision of the first, and can be read without a lock.
-pub struct LogMachine(LogState, Arc<AtomicU64>, Arc<ShortageQueue>);
+pub struct LogMachine(LogState, SharedState);
+
+/// What the successive states of one replica publish, so that it can be read without their lock.
+#[derive(Clone, Default)]
+struct SharedState {
+    /// At least the tag revision of the state.
+    tag_revision: Arc<AtomicU64>,
+    reconciliation: Arc<ReconciliationFlag>,
+    shortages: Arc<ShortageQueue>,
+}
 
 impl LogMachine {
     /// Returns a function that creates the successive states of one replica.
     pub fn create_factory(group: GroupId, options: HistoryOptions) -> impl Fn() -> Self {
-        let (tag_revision, shortages) = <(Arc<AtomicU64>, Arc<ShortageQueue>)>::default();
-        move || Self(LogState::new(group, options.clone()), tag_revision.clone(), shortages.clone())
+        let shared = SharedState::default();
+        move || Self(LogState::new(group, options.clone()), shared.clone())
     }
 
     pub(super) fn share_tag_revision(&self) -> Arc<AtomicU64> {
-        self.1.clone()
+        self.1.tag_revision.clone()
+    }
+
+    pub(super) fn share_reconciliation_flag(&self) -> Arc<ReconciliationFlag> {
+        self.1.reconciliation.clone()
     }
 
     pub(super) fn share_shortages(&self) -> Arc<ShortageQueue> {
-        self.2.clone()
+        self.1.shortages.clone()
     }
 
-    fn publish_tag_revision(&self) {
+    fn publish_state(&self) {
+        let SharedState { tag_revision, reconciliation, .. } = &self.1;
         let revision = self.get_revisions().tag_revision;
-        if revision > self.1.load(Ordering::Relaxed) {
-            self.1.fetch_max(revision, Ordering::Relaxed);
+        if revision > tag_revision.load(Ordering::Relaxed) {
+            tag_revision.fetch_max(revision, Ordering::Relaxed);
         }
+        reconciliation.set_pending(!self.is_reconciled());
     }
 
     pub(super) fn set_change_recording(&mut self, is_enabled: bool) {
@@ -113,9 +128,9 @@ impl StateMachine for LogMachine {
 
     fn apply(&mut self, command: Command) -> Self::Output {
         let output = self.0.begin_command(command);
-        self.publish_tag_revision();
+        self.publish_state();
         if let Some(shortage) = self.0.take_shortage() {
-            self.2.push_shortage(shortage);
+            self.1.shortages.push_shortage(shortage);
         }
         output
     }
@@ -152,7 +167,7 @@ impl StateMachine for LogMachine {
     }
 
     fn restore_chunk(&mut self, chunk: &[u8]) -> Result<(), DecodeError> {
-        self.0.restore_chunk(&decompress_chunk(chunk)?).inspect(|()| self.publish_tag_revision())
+        self.0.restore_chunk(&decompress_chunk(chunk)?).inspect(|()| self.publish_state())
     }
 
     fn validate_snapshot(&self) -> Result<(), String> {
@@ -169,13 +184,8 @@ mod tests {
     #[test]
     fn the_names_of_fields_take_little_space_in_a_snapshot() {
         const FILE_COUNT: usize = 10_000;
-        let [mut machine, mut restored] = [(); 2].map(|()| {
-            LogMachine(
-                LogState::new(GroupId(1), Default::default()),
-                Arc::default(),
-                Arc::default(),
-            )
-        });
+        let [mut machine, mut restored] =
+            [(); 2].map(|()| LogMachine::create_factory(GroupId(1), Default::default())());
         for file in (0..FILE_COUNT as u64).map(FileId) {
             machine.apply(Command::CreateFile { file, retention: Default::default() }).unwrap();
         }

@@ -5,18 +5,23 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::future::join_all;
 use parking_lot::Mutex;
 use piecelog_history::{Command, Output, Shortage};
 use piecelog_proto::quota::{Account, ByteLimit, RequestAllowance, UpdateAccounts};
-use piecelog_proto::{GroupId, InodeId, RpcError};
+use piecelog_proto::{GroupId, InodeId, LeaseId, RpcError, Sequence};
+use piecelog_service::CALL_TIMEOUT;
 use tokio::sync::Notify;
+use tokio::time::Instant;
 
 use super::{GroupRoutes, LogGroup};
 
 /// A further request is noted at its next attempt.
 const MAX_QUEUE_LENGTH: usize = 1024;
+/// The root leader serves one request at a time, so a repeated one would only lengthen its queue.
+const GRANT_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// The shortages of the requests of clients that this replica has refused.
 #[derive(Default)]
@@ -28,11 +33,19 @@ pub(super) struct ShortageQueue {
 impl ShortageQueue {
     pub(super) fn push_shortage(&self, shortage: Shortage) {
         let mut shortages = self.shortages.lock();
-        if shortage.header.is_some() && shortages.len() < MAX_QUEUE_LENGTH {
+        // A request that counted once per attempt would reserve the room of other log groups.
+        if shortage.header.is_some()
+            && shortages.len() < MAX_QUEUE_LENGTH
+            && shortages.iter().all(|other| identify_request(other) != identify_request(&shortage))
+        {
             shortages.push(shortage);
             self.arrival.notify_one();
         }
     }
+}
+
+fn identify_request(shortage: &Shortage) -> Option<(LeaseId, Sequence)> {
+    shortage.header.as_ref().map(|header| (header.lease.id, header.sequence))
 }
 
 impl GroupRoutes<'_> {
@@ -71,7 +84,9 @@ impl LogGroup {
     }
 
     async fn resolve_account_shortages(&self, shortages: Vec<Shortage>) -> Result<(), RpcError> {
-        let Some(limit) = self.request_allowance(&shortages).await? else { return Ok(()) };
+        let Some(limit) = self.request_allowance(&shortages, GRANT_TIMEOUT).await? else {
+            return Ok(());
+        };
         let failures = Vec::from_iter(shortages.into_iter().filter_map(|shortage| {
             Some((shortage.header?, limit.check_growth(shortage.byte_count).err()?))
         }));
@@ -86,7 +101,8 @@ impl LogGroup {
         let is_leading = self.replica.get_leadership().is_leading;
         let shortage = self.replica.read_state().find_shortage(&command).filter(|_| is_leading);
         if let Some(shortage) = shortage
-            && let Some(limit) = self.request_allowance(std::slice::from_ref(&shortage)).await?
+            && let Some(limit) =
+                self.request_allowance(std::slice::from_ref(&shortage), CALL_TIMEOUT).await?
         {
             limit.check_growth(shortage.byte_count)?;
         }
@@ -97,6 +113,7 @@ impl LogGroup {
     async fn request_allowance(
         &self,
         shortages: &[Shortage],
+        timeout: Duration,
     ) -> Result<Option<ByteLimit>, RpcError> {
         let byte_counts = || shortages.iter().map(|shortage| shortage.byte_count);
         let request = RequestAllowance {
@@ -106,7 +123,8 @@ impl LogGroup {
             max_bytes: byte_counts().max().unwrap_or(0),
             total_bytes: byte_counts().fold(0, u64::saturating_add),
         };
-        self.context.call_group(GroupId::ROOT, &request).await.map_err(|error| {
+        let call = self.context.call_group_until(GroupId::ROOT, &request, Instant::now() + timeout);
+        call.await.map_err(|error| {
             RpcError::Refused(format!("the root group has granted no room in the quota: {error}"))
         })
     }

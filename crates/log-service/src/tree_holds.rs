@@ -44,8 +44,9 @@ async fn hold_versions(
     files.into_iter().map(|file| state.find_held_content(tree, file)).collect()
 }
 
-/// A release is permanent, so the state of any replica proves it.
+/// A reconciliation can reverse a release, so only the latest state proves it.
 async fn end_trees(group: Arc<LogGroup>, request: EndTrees) -> Result<(), RpcError> {
+    group.replica.wait_for_read_barrier().await?;
     let holds = group.replica.read_state().tree_holds().clone();
     for trees in request.trees.into_iter().filter(|trees| !holds.is_released(trees)) {
         while !group.replica.read_state().tree_holds().is_released(&trees) {

@@ -4,6 +4,8 @@ use piecelog_proto::access::Caller;
 use piecelog_proto::audit::{AuditRecord, MAX_ROOT_AUDIT_BYTES};
 use piecelog_proto::directory_tags::TreeKey;
 use piecelog_proto::namespace::{ChangeOptions, Location, NamespaceChange};
+use piecelog_proto::quota::QuotaLimits;
+use piecelog_proto::trash::TrashPolicy;
 use piecelog_proto::{ErrorKind, InodeId, Result};
 
 use crate::Namespace;
@@ -65,12 +67,12 @@ impl Namespace {
                 vec![AuditRecord { path: Some(path.as_str().into()), ..record }]
             }
             NamespaceChange::SetTrashPolicy { location, policy } => {
-                let detail = policy.map_or("inherited".into(), |policy| format!("{policy:?}"));
+                let detail = policy.map_or("--inherit".into(), describe_trash_policy);
                 vec![AuditRecord { detail: detail.into(), ..draft("trash policy", location, None) }]
             }
             NamespaceChange::SetQuota { location, limits: Some(limits) } => {
                 vec![AuditRecord {
-                    detail: format!("{limits:?}").into(),
+                    detail: describe_quota_limits(limits).into(),
                     ..draft("quota set", location, None)
                 }]
             }
@@ -112,4 +114,17 @@ impl Namespace {
                 .for_each(|draft| self.add_audit_record(AuditRecord { is_denied, ..draft }));
         }
     }
+}
+
+fn describe_trash_policy(TrashPolicy { retention, all_files }: TrashPolicy) -> String {
+    format!(
+        "--retention {retention:?} {}",
+        if all_files { "--all-files" } else { "--tagged-files" }
+    )
+}
+
+fn describe_quota_limits(QuotaLimits { max_bytes, max_files }: &QuotaLimits) -> String {
+    let bytes = max_bytes.map(|byte_count| format!("--bytes {byte_count}"));
+    let files = max_files.map(|file_count| format!("--files {file_count}"));
+    Vec::from_iter(bytes.into_iter().chain(files)).join(" ")
 }

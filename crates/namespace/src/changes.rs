@@ -133,6 +133,7 @@ impl Namespace {
                 {
                     return Ok(progress);
                 }
+                self.record_moves(&[(&source, &target), (&target, &source)]);
                 let inodes = self.tree.exchange_entries([&source, &target], context);
                 inodes.into_iter().for_each(|inode| self.record_new_path(inode, context));
                 inodes[0].into()
@@ -200,6 +201,7 @@ impl Namespace {
         target: &Location,
         context: ChangeContext,
     ) -> AppliedChange {
+        self.record_moves(&[(source, target)]);
         let (inode, entry, replaced) = self.tree.rename_inode(source, target, context);
         self.record_new_path(inode, context);
         let unlinked_file =

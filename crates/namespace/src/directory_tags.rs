@@ -5,9 +5,10 @@
 
 mod attempts;
 mod chunks;
-mod ended_names;
+mod losses;
 mod queries;
 mod restricted;
+mod tagged_paths;
 
 use std::ops::RangeInclusive;
 use std::sync::Arc;
@@ -15,7 +16,7 @@ use std::sync::Arc;
 use imbl::{OrdMap, OrdSet};
 use piecelog_proto::digest::SetDigest;
 use piecelog_proto::directory_tags::TreeKey;
-use piecelog_proto::{InodeId, Version};
+use piecelog_proto::{FileId, InodeId, Version};
 use rangemap::RangeInclusiveSet;
 use serde::{Deserialize, Serialize};
 
@@ -23,8 +24,8 @@ pub use self::attempts::{Attempt, AttemptId, TagCommand};
 pub(crate) use self::chunks::ChunkId;
 use self::chunks::ChunkTable;
 pub use self::chunks::{Chunk, TreeCapture};
-use self::ended_names::EndedNames;
 pub use self::restricted::{ChunkIndex, ScopedTags};
+use self::tagged_paths::TaggedPaths;
 
 /// A clone takes constant time. A snapshot stores `trees` and `chunks` separately, in chunks.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -48,7 +49,7 @@ pub struct DirectoryTags {
     last_version: Version,
     ended_versions: Arc<RangeInclusiveSet<u64>>,
     #[serde(default)]
-    ended_names: EndedNames,
+    paths: TaggedPaths,
     /// Increases whenever an attempt ends.
     finished_attempt_count: u64,
     /// The time for which the group has had a leader, which only commands about tags advance.
@@ -64,6 +65,9 @@ pub struct StoredTree {
     entry_count: u64,
     /// In the order of their keys.
     chunk_ids: Arc<[ChunkId]>,
+    /// The files whose versions a recovery has lost.
+    #[serde(default)]
+    lost_files: OrdSet<FileId>,
 }
 
 impl DirectoryTags {
@@ -90,6 +94,9 @@ impl DirectoryTags {
             let fields =
                 (key.directory, key.version, &tree.name, tree.deadline_ms, &tree.chunk_ids);
             digest.add_record("tagged tree", fields);
+            for id in &tree.lost_files {
+                digest.add_record("lost version", (key.version, id));
+            }
         }
     }
 
@@ -100,13 +107,20 @@ impl DirectoryTags {
 
     /// Ends all attempts, and the `count` versions that lost commands may have used.
     pub(crate) fn skip_versions(&mut self, count: u64) {
-        for (_, attempt) in std::mem::take(&mut self.attempts) {
-            self.discard_draft(attempt.draft);
-        }
+        self.discard_drafts();
+        self.attempts.clear();
         self.pending_requests.clear();
         let first_version = self.last_version.next();
         self.last_version.0 += count;
         self.end_versions(first_version.0..=self.last_version.0);
+    }
+
+    /// The leader then begins another draft of each attempt.
+    pub(crate) fn discard_drafts(&mut self) {
+        for id in Vec::from_iter(self.attempts.keys().copied()) {
+            let draft = self.attempts[&id].draft.take();
+            self.discard_draft(draft);
+        }
     }
 
     /// Adds a tree that already has the references to its chunks.
@@ -128,9 +142,6 @@ impl DirectoryTags {
 
     fn remove_tree(&mut self, key: TreeKey) {
         let tree = self.take_tree(key);
-        if let Some(name) = tree.name {
-            self.ended_names.insert_name(key.directory, name);
-        }
         self.end_tree(key.version, tree.chunk_ids.iter());
     }
 

@@ -27,6 +27,13 @@ struct HeldFiles {
     created_files: OrdMap<FileKey, u64>,
 }
 
+/// Changes whenever a holder gets a file.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct HolderState {
+    revision: u64,
+    created_file_count: usize,
+}
+
 impl HeldFiles {
     fn has_ended_creation(&self, revision: u64) -> bool {
         revision < self.revision && !self.running_creations.contains(&revision)
@@ -44,6 +51,11 @@ impl HeldFiles {
 impl Holds {
     pub fn list_holders(&self) -> Vec<u64> {
         self.by_holder.keys().copied().collect()
+    }
+
+    pub fn find_state(&self, holder: u64) -> Option<HolderState> {
+        let held = self.by_holder.get(&holder)?;
+        Some(HolderState { revision: held.revision, created_file_count: held.created_files.len() })
     }
 
     pub fn has_files(&self, holder: u64) -> bool {

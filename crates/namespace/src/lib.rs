@@ -8,13 +8,13 @@
 mod audit;
 mod changes;
 mod creations;
-mod deleted_files;
 mod directory_tags;
 mod feed;
 mod holds;
 mod legacy;
 mod permissions;
 mod preconditions;
+mod reconciliation;
 mod renames;
 mod replaced_files;
 mod results;
@@ -26,7 +26,7 @@ mod trash;
 mod tree;
 mod tree_removals;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
@@ -45,8 +45,10 @@ pub use self::directory_tags::{
     TreeCapture,
 };
 pub use self::feed::MAX_EVENT_COUNT;
+pub use self::holds::HolderState;
 use self::holds::Holds;
 use self::legacy::{LegacyCommand, SnapshotConversion};
+pub use self::reconciliation::ReconciliationCommand;
 pub use self::renames::RecordedRevisions;
 use self::renames::RenameRevisions;
 use self::replaced_files::ReplacedFiles;
@@ -100,6 +102,10 @@ pub enum NamespaceCommand {
     HoldFiles(HoldFiles),
     ExpireHolder {
         holder: u64,
+        /// The state in which the leader has found the holder silent. In any other, the command has no
+        /// effect. Formats 1 to 3 have `None`.
+        #[serde(default)]
+        silent_state: Option<HolderState>,
     },
     /// Reports the answer to an [`Intent::Trash`].
     FinishTrashing {
@@ -140,6 +146,10 @@ pub enum NamespaceCommand {
     DirectoryTag {
         command: TagCommand,
         clock_ms: u64,
+        unix_ms: u64,
+    },
+    Reconciliation {
+        command: ReconciliationCommand,
         unix_ms: u64,
     },
 }
@@ -208,6 +218,9 @@ pub struct Namespace {
     /// By request ID.
     #[serde(default)]
     pub tree_removals: OrdMap<u128, TreeRemoval>,
+    /// The log groups that have not been reconciled since the last recovery of the root group.
+    #[serde(default)]
+    pub unreconciled_groups: BTreeSet<GroupId>,
     intents: OrdMap<FileKey, Intent>,
     /// The locations of the creations in `intents`.
     pending_locations: OrdMap<Location, FileKey>,
@@ -232,6 +245,7 @@ impl Namespace {
             audit: AuditLog::default(),
             trash: Trash::default(),
             tree_removals: OrdMap::new(),
+            unreconciled_groups: BTreeSet::new(),
             intents: OrdMap::new(),
             pending_locations: OrdMap::new(),
             spare_files: SpareFiles::default(),
@@ -282,6 +296,9 @@ impl Namespace {
         if !self.tree.begin_command(0, feature_level).is_legacy() {
             self.tree.skip_changes(count);
             self.directory_tags.skip_versions(count);
+            self.renew_intents();
+            self.unreconciled_groups = map.list_log_groups().collect();
+            self.record_skipped_versions(count);
         }
         for group in map.list_log_groups() {
             let first_file = self.allocate_files(group, 1);
@@ -355,13 +372,18 @@ impl Namespace {
                 let released_files = self.holds.set_files(request);
                 self.delete_files(released_files);
             }
-            NamespaceCommand::ExpireHolder { holder } => {
-                let released_files = self.holds.remove_holder(holder);
-                self.delete_files(released_files);
+            NamespaceCommand::ExpireHolder { holder, silent_state } => {
+                if silent_state.is_none() || silent_state == self.holds.find_state(holder) {
+                    let released_files = self.holds.remove_holder(holder);
+                    self.delete_files(released_files);
+                }
             }
             NamespaceCommand::DirectoryTag { command, clock_ms, unix_ms } => {
                 let (retention, context) = (map.settings.retention.window, begin_command(unix_ms));
                 self.apply_tag_command(command, clock_ms, retention, context)?;
+            }
+            NamespaceCommand::Reconciliation { command, unix_ms } => {
+                self.apply_reconciliation_command(command, begin_command(unix_ms));
             }
             NamespaceCommand::Legacy(command) => self.apply_legacy_command(command),
         }

@@ -21,7 +21,7 @@ const MISS_ORDER_COUNT: usize = 2;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct SpareFiles {
-    /// Those whose history exists, oldest first.
+    /// The spare files whose history exists, oldest first.
     ready_files: Vector<(FileKey, SpareOrder)>,
     /// The number of [`Intent::Prepare`] intents.
     pending_count: usize,

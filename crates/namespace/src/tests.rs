@@ -305,7 +305,7 @@ fn a_removed_file_is_deleted_when_its_last_hold_ends() {
     fixture.apply_command(build_hold(1, 5, &[removed, kept]));
     fixture.apply_command(build_hold(2, 5, &[removed]));
     fixture.apply_change(build_remove("/removed")).unwrap();
-    fixture.apply_command(NamespaceCommand::ExpireHolder { holder: 1 });
+    fixture.apply_command(NamespaceCommand::ExpireHolder { holder: 1, silent_state: None });
     fixture.apply_command(build_hold(2, 4, &[]));
     assert_eq!(fixture.list_deletions(), []);
     fixture.apply_command(build_hold(2, 6, &[]));
@@ -443,4 +443,31 @@ fn new_files_avoid_a_group_without_a_majority_of_its_voters() {
     for index in 0..fixture.map.raft_groups.len() {
         assert_ne!(fixture.create_file(&format!("/{index}")).group, GroupId(1));
     }
+}
+
+#[test]
+fn the_intents_of_a_recovered_root_group_prevail_over_its_lost_commands() {
+    let mut fixture = Fixture::new();
+    let [removed, restored] = ["/removed", "/restored"].map(|path| fixture.create_file(path));
+    for path in ["/removed", "/restored"] {
+        fixture.apply_change(build_remove(path)).unwrap();
+    }
+    fixture.finish_deletion(restored, true);
+    let restoration = NamespaceChange::RestoreFile { file: restored, target: parse_path("/back") };
+    let [_, created] = [restoration, build_create("/created", false)].map(|change| {
+        let request = fixture.create_request(change);
+        fixture.begin_creation(&request)
+    });
+    let last_lost_revision = fixture.namespace.tree.get_revision() + 999;
+    fixture.namespace.skip_changes(1000, &fixture.map, 4);
+
+    let intents = &fixture.namespace.intents;
+    assert!(
+        matches!(intents[&removed], Intent::Trash(request) if request.revision > last_lost_revision)
+    );
+    assert!(
+        matches!(&intents[&restored], Intent::Restore(intent) if intent.revision > last_lost_revision)
+    );
+    assert_eq!(intents[&created], Intent::Delete { last_id: created.id });
+    assert_ne!(fixture.create_file("/created"), created);
 }

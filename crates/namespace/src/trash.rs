@@ -11,8 +11,8 @@ use std::time::Duration;
 
 use imbl::{OrdMap, OrdSet};
 use piecelog_proto::digest::SetDigest;
-use piecelog_proto::namespace::{EntryKey, Inode, Location, Owner};
-use piecelog_proto::path::is_temporary_name;
+use piecelog_proto::namespace::{EntryKey, Inode, Location};
+use piecelog_proto::path::{find_lock_file_name, is_temporary_name};
 use piecelog_proto::trash::{
     ListTrash, MAX_TRASH_PAGE_LENGTH, Removal, TrashEntry, TrashHistory, TrashPage, TrashPolicy,
 };
@@ -45,8 +45,8 @@ pub struct Trash {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct RemovedFile {
     path: Arc<str>,
-    /// The mode and the owner of each directory on `path`, from the innermost.
-    parents: Vec<(u16, Option<Owner>)>,
+    /// Whether a rename has put another file at `path`.
+    is_replaced: bool,
     revision: u64,
     unix_ms: u64,
     policy: TrashPolicy,
@@ -81,12 +81,22 @@ impl Trash {
             entries: keys.iter().map(|&&(_, file)| self.describe_file(file)).collect(),
             next_start: (keys.get(MAX_TRASH_PAGE_LENGTH - 1))
                 .map(|(path, file)| (path.to_string(), *file)),
+            has_hidden_files: false,
         }
     }
 
     /// Returns whether the trash keeps `file` only if it has a tag.
     pub fn needs_tag(&self, file: FileKey) -> bool {
         self.files.get(&file).is_some_and(|record| record.needs_tag())
+    }
+
+    /// Returns whether the log group has hidden `file`.
+    pub(crate) fn has_deadline(&self, file: FileKey) -> bool {
+        self.files.get(&file).is_some_and(|record| record.deadline_ms.is_some())
+    }
+
+    pub(crate) fn find_path(&self, file: FileKey) -> Option<&str> {
+        Some(&self.files.get(&file)?.path)
     }
 
     pub fn add_to_digest(&self, digest: &mut SetDigest) {
@@ -173,12 +183,12 @@ impl Namespace {
             return;
         }
         policy.all_files |= context.trashes_untagged_file;
-        policy.all_files &= !is_temporary_name(&entry.name);
-        let parents = self.tree.iter_directories(entry.directory);
-        let parents = parents.map(|id| self.tree.get_existing_inode(id));
+        let path = self.tree.build_path(entry);
+        let is_staged = path.split('/').any(|name| find_lock_file_name(name).is_some());
+        policy.all_files &= !is_temporary_name(&entry.name) && !is_staged;
         let record = RemovedFile {
-            path: self.tree.build_path(entry).into(),
-            parents: parents.map(|inode| (inode.mode, inode.owner)).collect(),
+            path: path.into(),
+            is_replaced: self.tree.find_child(entry).is_some(),
             revision: context.revision,
             unix_ms: context.unix_ms,
             policy,
@@ -189,9 +199,10 @@ impl Namespace {
 
     /// Returns the intent that replaces the deletion of `file`, if it has a record.
     pub(crate) fn build_trash_intent(&self, file: FileKey) -> Option<Intent> {
-        let keeps_untagged = !self.trash.files.get(&file)?.needs_tag();
+        let record = self.trash.files.get(&file)?;
+        let (keeps_untagged, is_replaced) = (!record.needs_tag(), record.is_replaced);
         let revision = self.tree.get_revision();
-        Some(Intent::Trash(TrashHistory { file, revision, keeps_untagged }))
+        Some(Intent::Trash(TrashHistory { file, revision, keeps_untagged, is_replaced }))
     }
 
     pub(crate) fn finish_trashing(&mut self, request: TrashHistory, is_kept: bool) {
@@ -244,7 +255,7 @@ impl Namespace {
         Ok(())
     }
 
-    fn purge_file(&mut self, file: FileKey) {
+    pub(crate) fn purge_file(&mut self, file: FileKey) {
         self.trash.remove_file(file);
         let is_held = match self.intents.get(&file) {
             Some(intent) => *intent == Intent::Release,

@@ -24,7 +24,7 @@ use piecelog_proto::namespace::{
     DirectoryPage, EntryKey, Inode, InodeDetails, ListDirectory, Location, ResolvedInode,
     WatchResult,
 };
-use piecelog_proto::path::{StorePath, is_temporary_name};
+use piecelog_proto::path::{StorePath, find_lock_file_name, is_temporary_name};
 use piecelog_proto::{Error, FileKey, GroupId, InodeId, Result, format_error, require};
 use serde::{Deserialize, Serialize};
 
@@ -72,7 +72,7 @@ pub struct DirectoryTree {
     pub(crate) details: OrdMap<InodeId, Arc<InodeDetails>>,
     #[serde(skip)]
     entries: OrdMap<EntryKey, InodeId>,
-    /// The keys of `entries` that have a temporary name.
+    /// The keys of `entries` that have the name of a temporary file or a staging directory.
     #[serde(skip)]
     temporary_entries: OrdSet<EntryKey>,
     /// The last number that an inode has consumed. Files consume one too, but keep their file ID.
@@ -135,7 +135,19 @@ impl DirectoryTree {
     pub fn list_temporary_files(&self) -> Vec<(FileKey, EntryKey)> {
         let find_file =
             |entry: &EntryKey| Some((self.find_child(entry)?.get_file()?, entry.clone()));
-        self.temporary_entries.iter().filter_map(find_file).collect()
+        let entries = self.temporary_entries.iter().filter(|entry| is_temporary_name(&entry.name));
+        entries.filter_map(find_file).collect()
+    }
+
+    /// Returns the staging directories that have lost their lock file, so that no clone can publish them.
+    pub fn list_abandoned_directories(&self) -> Vec<EntryKey> {
+        let is_abandoned = |entry: &&EntryKey| {
+            find_lock_file_name(&entry.name).is_some_and(|name| {
+                self.find_child(entry).is_some_and(|inode| inode.is_directory())
+                    && self.find_child(&EntryKey::new(entry.directory, name)).is_none()
+            })
+        };
+        self.temporary_entries.iter().filter(is_abandoned).cloned().collect()
     }
 
     pub fn look_up(&self, location: &Location) -> Result<ResolvedInode> {
@@ -206,6 +218,15 @@ impl DirectoryTree {
         &self,
         directory: InodeId,
     ) -> impl Iterator<Item = (&EntryKey, Inode, usize)> {
+        self.iter_pruned_subtree(directory, |_, _| false)
+    }
+
+    /// Like [`Self::iter_subtree`], without the entries that satisfy `is_pruned` and those below them.
+    pub(crate) fn iter_pruned_subtree(
+        &self,
+        directory: InodeId,
+        is_pruned: impl Fn(&EntryKey, &Inode) -> bool,
+    ) -> impl Iterator<Item = (&EntryKey, Inode, usize)> {
         let mut stack = vec![(self.iter_children(directory, ""), 0)];
         std::iter::from_fn(move || {
             loop {
@@ -216,6 +237,9 @@ impl DirectoryTree {
                 };
                 let (inode, path_bytes) =
                     (self.get_existing_inode(id), *parent_bytes + 1 + key.name.len());
+                if is_pruned(key, &inode) {
+                    continue;
+                }
                 if inode.is_directory() {
                     stack.push((self.iter_children(id, ""), path_bytes));
                 }
@@ -297,7 +321,7 @@ impl DirectoryTree {
     }
 
     fn index_entry(&mut self, entry: EntryKey, id: InodeId) {
-        if is_temporary_name(&entry.name) {
+        if is_temporary_name(&entry.name) || find_lock_file_name(&entry.name).is_some() {
             self.temporary_entries.insert(entry.clone());
         }
         self.entries.insert(entry, id);
@@ -305,8 +329,13 @@ impl DirectoryTree {
 
     /// Returns the length of the absolute path of `resolution`, which is 0 for the root directory.
     fn measure_path(&self, resolution: &Resolution) -> usize {
+        self.iter_names(resolution).map(|name| 1 + name.len()).sum()
+    }
+
+    /// Iterates over the components of the absolute path of `resolution`, in no particular order.
+    fn iter_names<'a>(&'a self, resolution: &'a Resolution) -> impl Iterator<Item = &'a str> {
         let names = self.iter_ancestry(resolution.entry).map(|entry| &*entry.name);
-        names.chain(resolution.missing_names.iter().copied()).map(|name| 1 + name.len()).sum()
+        names.chain(resolution.missing_names.iter().copied())
     }
 
     fn check_path_length(&self, resolution: &Resolution, location: &Location) -> Result<()> {

@@ -53,7 +53,7 @@ impl fmt::Display for Endpoint {
 pub struct RetentionPolicy {
     /// A version is retained for this long after it is superseded.
     pub window: Duration,
-    /// It is retained for up to 24 hours while fewer bytes than this have been written since.
+    /// A version is retained for up to 24 hours while fewer bytes than this have been written since.
     pub history_bytes: u64,
 }
 
@@ -176,6 +176,10 @@ pub struct ClusterMap {
     /// The site without which mirrored groups acknowledge uploads, because it has stopped answering.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub excluded_site: Option<String>,
+    /// Whether clients upload only to groups that span sites. It is set once a replicated group does,
+    /// and cleared only when the storage nodes are no longer in several sites.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub requires_site_redundancy: bool,
     /// The IDs of the tokens that every node must refuse.
     pub revoked_tokens: BTreeSet<u64>,
     pub journal: MapJournal,
@@ -198,6 +202,7 @@ impl Default for ClusterMap {
             storage_groups: BTreeMap::new(),
             split_groups: BTreeMap::new(),
             excluded_site: None,
+            requires_site_redundancy: false,
             revoked_tokens: BTreeSet::new(),
             journal: MapJournal::default(),
         }

@@ -20,6 +20,13 @@ define_methods! {
     164, Node: ExchangeAddresses => Vec<Endpoint>;
     165, Node: ReportUsage => ();
     166, Node: ReportLogLoad => ();
+    167, Node: ReachesSuitableLeader => bool;
+}
+
+/// Asks whether a voter of `group` that should lead it answers the recipient, or is the recipient.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ReachesSuitableLeader {
+    pub group: GroupId,
 }
 
 /// The leader of each log group sends it to the root leader every few seconds.

@@ -56,13 +56,16 @@ pub struct DirectoryTag {
     pub ttl: Option<Duration>,
     pub created_unix_ms: u64,
     pub entry_count: u64,
+    /// The files whose tagged versions a recovery has lost.
+    #[serde(default)]
+    pub lost_file_count: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TaggedEntry {
     pub inode: Inode,
     pub details: InodeDetails,
-    /// Present exactly for a file.
+    /// Present exactly for a file. Its version may be [`crate::reconciliation::LOST_VERSION`].
     pub content: Option<TaggedContent>,
 }
 
@@ -133,7 +136,7 @@ pub struct ListDirectoryTags {
 
 /// Looks up an entry of a tree. While no tag of at least `min_version` is selected, it waits for up
 /// to `poll_timeout`, and then fails with `VersionNotFound`. With a `poll_timeout` of 0, a selector in
-/// the path that only matches a removed or expired tag gives `VersionExpired`.
+/// the path that has selected a tag before, but no longer does, gives `VersionExpired`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct LookupTagged {
     pub location: Location,

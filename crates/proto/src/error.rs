@@ -102,4 +102,8 @@ pub enum RpcError {
     /// Refused because another client may have buffered writes to `file`. The caller recalls them.
     #[error("a mount has not committed its buffered writes to the file with ID {file}")]
     Delegated { file: FileId },
+    /// Refused because the file's account lacks allowance, which the leader now requests. The caller
+    /// repeats the request at that leader, before another log group can take the grant.
+    #[error("the root group has not granted room in the quota yet")]
+    NoAllowance,
 }

@@ -32,6 +32,7 @@ pub mod publication;
 pub mod quota;
 mod range;
 pub mod reclamation;
+pub mod reconciliation;
 pub mod record;
 pub mod repair;
 pub mod selector;

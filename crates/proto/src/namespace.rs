@@ -19,7 +19,7 @@ pub use self::changes::*;
 pub use self::details::*;
 pub use self::events::*;
 use crate::path::StorePath;
-use crate::{ByteRange, FileId, FileKey, GroupId, InodeId, Result, Version, define_methods};
+use crate::{ByteRange, FileId, FileKey, InodeId, Result, Version, define_methods};
 
 define_methods! {
     200, Reader: Lookup => ResolvedInode;
@@ -30,7 +30,6 @@ define_methods! {
     206, Reader: WatchNamespace => WatchResult;
     229, Admin: ReleaseHolds => u64;
     207, Reader: GetInodeDetails => (Inode, InodeDetails);
-    219, Admin: RepeatDeletions => Option<FileId>;
 }
 
 /// The most files in one [`HoldFiles`] request.
@@ -314,12 +313,3 @@ pub struct HoldFiles {
 /// and returns the number of those holders.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReleaseHolds {}
-
-/// Repeats what the survivor of the recovered log group `group` may have missed: the record of the
-/// last rename, and the deletions of the removed files from the ID `start`. Returns the `start` of
-/// the next request, if one is needed. Idempotent.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct RepeatDeletions {
-    pub group: GroupId,
-    pub start: FileId,
-}

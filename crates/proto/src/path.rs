@@ -5,6 +5,7 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 
 use crate::limits::{MAX_NAME_BYTES, MAX_PATH_BYTES};
+use crate::namespace::EntryKind;
 use crate::{Error, Result, format_error};
 
 /// This prefix and a UUID name a file that its writer has not published yet.
@@ -18,12 +19,32 @@ pub fn is_temporary_name(name: &str) -> bool {
     })
 }
 
+/// Returns a name that satisfies [`is_temporary_name`].
+pub fn format_temporary_name(id: u128) -> String {
+    let digits = format!("{id:032x}");
+    let groups = [0..8, 8..12, 12..16, 16..20, 20..32].map(|range| &digits[range]);
+    format!("{TEMPORARY_NAME_PREFIX}{}", groups.join("-"))
+}
+
+/// A temporary name and this suffix name the directory in which a clone builds its tree. The root
+/// group removes that directory once the temporary file beside it is gone.
+pub const STAGING_DIRECTORY_SUFFIX: &str = ".tree";
+
+/// Returns the name of the temporary file that keeps a staging directory with this `name`.
+pub fn find_lock_file_name(name: &str) -> Option<&str> {
+    name.strip_suffix(STAGING_DIRECTORY_SUFFIX).filter(|name| is_temporary_name(name))
+}
+
 /// Starts the names at which `piecelog sync` builds and moves files.
 pub const SYNC_NAME_PREFIX: &str = ".piecelog-sync-";
 
-/// Returns whether a file with this `name` is no part of its tree, so that directory tags omit it.
-pub fn is_unpublished_name(name: &str) -> bool {
-    is_temporary_name(name) || name.starts_with(SYNC_NAME_PREFIX)
+/// Returns whether an entry is no part of its tree, so that directory tags omit it and all below it.
+pub fn is_unpublished_entry(name: &str, kind: EntryKind) -> bool {
+    match kind {
+        EntryKind::File(_) => is_temporary_name(name) || name.starts_with(SYNC_NAME_PREFIX),
+        EntryKind::Directory => find_lock_file_name(name).is_some(),
+        _ => false,
+    }
 }
 
 /// Returns whether `path` is `ancestor` or lies below it. The root directory is the empty string.

@@ -111,6 +111,6 @@ pub struct UpdateAccounts {
     pub assignments: Vec<(FileId, Option<InodeId>)>,
     /// Lowers the allowance of each account to at most this many bytes.
     pub reductions: Vec<(InodeId, u64)>,
-    /// Sets the allowance of an account.
+    /// Adds to the allowance of an account, which commits may have used since the last round.
     pub grant: Option<(InodeId, u64)>,
 }

@@ -5,9 +5,15 @@ use serde::de::Error;
 use serde::{Deserialize, Deserializer};
 
 /// Refuses a prefix without a unit, such as `4K`, which is binary for `dd` but decimal in the SI.
+/// Also refuses a point in a number of bytes, because `1.000` means 1000 in many locales.
 pub fn parse_size(text: &str) -> Result<u64, String> {
     let text = text.trim();
+    let has_point_without_prefix =
+        text.contains('.') && text.trim_end_matches(['B', 'b', ' ']).parse::<f64>().is_ok();
     match ParseOptions::default().reject_short_units().parse(text) {
+        Ok(_) if has_point_without_prefix => {
+            Err("a number of bytes has no point; write 1000, or add a unit as in 1.5MiB".to_owned())
+        }
         Ok(ByteSize(byte_count)) => Ok(byte_count),
         Err(_) if text.parse::<ByteSize>().is_ok() => {
             Err(format!("the unit is ambiguous; write {text}B (decimal) or {text}iB (binary)"))
@@ -51,7 +57,7 @@ mod tests {
         ] {
             assert_eq!(parse_size(text), Ok(expected), "{text:?}");
         }
-        for text in ["", "-1", "1XB", "1,5MB"] {
+        for text in ["", "-1", "1XB", "1,5MB", "1.000", "1.5", "4.096 B"] {
             assert!(parse_size(text).is_err(), "{text:?}");
         }
     }

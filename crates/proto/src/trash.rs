@@ -2,7 +2,7 @@
 //!
 //! The root group records each file that loses its last entry. Only its log group knows whether it has
 //! tags, so that group decides whether the file is deleted or *trashed*. A trashed file keeps its
-//! versions and tags, but answers every request like a deleted one.
+//! versions and tags, but answers every request like a deleted one, unless a rename has replaced it.
 
 use std::time::Duration;
 
@@ -57,6 +57,8 @@ pub struct TrashPage {
     /// Ordered by path. A page before the last may be empty.
     pub entries: Vec<TrashEntry>,
     pub next_start: Option<(String, FileKey)>,
+    /// Whether the page omits files because the token's user may not search a directory at or below the path.
+    pub has_hidden_files: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -86,6 +88,8 @@ pub struct TrashHistory {
     /// `TrashHistory` and [`RestoreHistory`] of the file, so a delayed copy is harmless.
     pub revision: u64,
     pub keeps_untagged: bool,
+    /// Whether a rename has replaced the file, which then stays usable through its handles.
+    pub is_replaced: bool,
 }
 
 /// Reverses [`TrashHistory`], under the same rule for `revision`, which it also records as a rename.

@@ -26,7 +26,7 @@ use crate::survivor::{is_chosen_survivor, serve_report};
 use crate::wal::{DurableState, LogUpdate, RecoveredLog, WriteAheadLog};
 use crate::{GroupOrigin, RaftOptions, Replica, StateMachine};
 
-/// Its replicas stop when the last clone is dropped.
+/// Runs the replicas of one node, which stop when the last clone is dropped.
 #[derive(Clone)]
 pub struct RaftHost(Arc<Host>);
 

@@ -103,10 +103,10 @@ pub(crate) struct RecoveryContext {
     pub condition: ReplicaCondition,
     /// The hosts of the group in the node's map.
     pub hosts: Vec<NodeId>,
-    /// Those of `hosts` that the root group or an operator has declared lost. A former host does not
+    /// The `hosts` that the root group or an operator has declared lost. A former host does not
     /// count, because a replica that awaits it has yet to learn the newer membership.
     pub lost_hosts: Vec<NodeId>,
-    /// Those of `hosts` whose name and address another ID has taken.
+    /// The `hosts` whose name and address another ID has taken.
     pub wiped_hosts: Vec<NodeId>,
     /// The voters that do not answer, or that themselves wait for a report that does not arrive.
     pub unavailable_voters: Vec<NodeId>,

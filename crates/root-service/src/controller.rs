@@ -205,8 +205,9 @@ impl<'a> Controller<'a> {
     }
 
     async fn expire_holders(&self, timeout: Duration) -> Result<(), RpcError> {
-        let holders = self.replica.read_state().namespace.holds.list_holders();
-        let holders = holders.into_iter().map(|holder| (holder, Duration::ZERO));
+        // A request resets the timer before it changes the state, so the state is read first.
+        let holds = self.replica.read_state().namespace.holds.clone();
+        let holders = holds.list_holders().into_iter().map(|holder| (holder, Duration::ZERO));
         let idle_times = self.service.holder_timers.advance(holders, TICK);
         if idle_times.values().any(|time| (timeout / 2..timeout / 2 + TICK).contains(time)) {
             // A silent holder may be waiting for a stalled log. This command, which has no effect,
@@ -217,10 +218,12 @@ impl<'a> Controller<'a> {
         }
         for (holder, idle_time) in idle_times {
             if idle_time > timeout
-                && (idle_time > self.service.options.hold_timeout
-                    || !self.replica.read_state().namespace.holds.has_files(holder))
+                && (idle_time > self.service.options.hold_timeout || !holds.has_files(holder))
             {
-                let command = NamespaceCommand::ExpireHolder { holder };
+                let command = NamespaceCommand::ExpireHolder {
+                    holder,
+                    silent_state: holds.find_state(holder),
+                };
                 self.execute_command(RootCommand::Namespace(command)).await?;
             }
         }

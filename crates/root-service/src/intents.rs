@@ -1,11 +1,12 @@
 //! Drives the namespace's intents to completion, on the root leader.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use futures::future::OptionFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
+use parking_lot::Mutex;
 use piecelog_namespace::{
     Creation, Intent, NamespaceCommand, Restoration, SPARE_FILE_TTL_MS, SpareOrder,
 };
@@ -15,9 +16,11 @@ use piecelog_proto::trash::RestoreHistory;
 use piecelog_proto::{FileKey, Result, RpcError};
 use piecelog_raft::Replica;
 use piecelog_service::NodeContext;
-use tokio::time::{Instant, sleep_until};
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep_until, timeout};
 
 use super::machine::RootCommand;
+use super::path_requests::INTENT_TIMEOUT;
 use super::{RootMachine, RootService};
 
 /// The limit is per log group, so that an unavailable group delays no other.
@@ -27,12 +30,17 @@ const RETRY_DELAY: Duration = Duration::from_millis(100);
 /// the writes of the logs, instead of each delaying the next change of a sequential client.
 const BATCH_INTERVAL: Duration = Duration::from_millis(20);
 
+/// The queued intents that requests wait for. The removal of a sender wakes its requests.
+pub(super) type QueuedIntents = Mutex<BTreeMap<FileKey, watch::Sender<()>>>;
+
 pub(super) async fn drive_intents(service: &RootService, replica: &Replica<RootMachine>) {
+    // Another leader may have finished the intents of an earlier term.
+    service.queued_intents.lock().clear();
     let mut applied_index = replica.watch_applied_index();
     let mut running_files = BTreeSet::new();
     let mut attempts = FuturesUnordered::new();
     let mut waiter_count = service.intent_waiter_count.subscribe();
-    // It is present while an intent may be due.
+    // `batch_time` is present while an intent may be due.
     let mut batch_time = Some(Instant::now());
     let has_backlog = |state: &RootMachine| {
         let mut groups = state.membership.map.list_log_groups();
@@ -68,9 +76,32 @@ pub(super) async fn drive_intents(service: &RootService, replica: &Replica<RootM
         };
         while let Some(file) = finished_file {
             running_files.remove(&file);
+            service.queued_intents.lock().remove(&file);
             finished_file = attempts.next().now_or_never().flatten();
         }
     }
+}
+
+impl RootService {
+    /// If the intent of `file` is queued behind the running ones, waits for its first attempt.
+    /// [`Self::wait_until`] alone would wake every request of a backlog at each commit.
+    pub(super) async fn wait_for_queued_intent(&self, file: FileKey) -> Result<(), RpcError> {
+        // The lock of the state keeps the intent from finishing before the subscription.
+        let attempt = self.read_namespace(|namespace| {
+            let (&first_queued_file, _) =
+                namespace.list_intents(file.group).nth(MAX_RUNNING_INTENTS_PER_GROUP)?;
+            (file >= first_queued_file && namespace.is_pending(file))
+                .then(|| self.queued_intents.lock().entry(file).or_default().subscribe())
+        })?;
+        let Some(mut attempt) = attempt else { return Ok(()) };
+        let _waiter = IntentWaiter::new(self);
+        let result = timeout(INTENT_TIMEOUT, attempt.changed()).await;
+        result.map(drop).map_err(|_| describe_intent_timeout())
+    }
+}
+
+pub(super) fn describe_intent_timeout() -> RpcError {
+    RpcError::Interrupted("the file's log group has not answered".into())
 }
 
 /// Makes all intents start at once until it is dropped.

@@ -14,10 +14,10 @@ mod intents;
 mod lease_checks;
 mod log_groups;
 mod losses;
-mod lost_deletions;
 mod machine;
 mod path_requests;
 mod quotas;
+mod reconciliation;
 mod removals;
 mod rename_order;
 mod restricted_queries;
@@ -91,6 +91,8 @@ pub struct RootService {
     options: RootOptions,
     node_token: Secret,
     replica: RwLock<Option<Replica<RootMachine>>>,
+    /// Set once this node, as a sole voter, has asked all others for their maps.
+    map_comparison: tokio::sync::OnceCell<()>,
     node_timers: IdleTimers<NodeId>,
     /// For how long each node has had no working disk while most others had one.
     disk_timers: IdleTimers<NodeId>,
@@ -98,7 +100,9 @@ pub struct RootService {
     log_disk_timers: IdleTimers<NodeId>,
     holder_timers: IdleTimers<u64>,
     intent_waiter_count: tokio::sync::watch::Sender<usize>,
+    queued_intents: intents::QueuedIntents,
     recorded_renames: rename_order::RecordedRenames,
+    pending_reconciliations: reconciliation::PendingGroups,
     version_hints: version_hints::VersionHints,
     storage_batches: storage_batches::StorageBatches,
     tag_leader: tag_leader::TagLeader,
@@ -129,11 +133,14 @@ impl RootService {
             options,
             node_token,
             replica: RwLock::default(),
+            map_comparison: Default::default(),
             node_timers: IdleTimers::default(),
             disk_timers: IdleTimers::default(),
             holder_timers: IdleTimers::default(),
             intent_waiter_count: Default::default(),
+            queued_intents: Default::default(),
             recorded_renames: Default::default(),
+            pending_reconciliations: Default::default(),
             version_hints: Default::default(),
             storage_batches: Default::default(),
             tag_leader: Default::default(),
@@ -159,6 +166,7 @@ impl RootService {
         self.register_audit_requests(router);
         self.add_peer_handler(router, Self::release_holds);
         router.add_async_handler(self, Self::get_file_permissions);
+        router.add_async_handler(self, Self::reconcile_group);
         piecelog_service::register_forwarding(router, &self.context);
     }
 
@@ -185,14 +193,14 @@ impl RootService {
                 service.form_log_groups(),
                 losses::verify_losses(&service.context, replica),
                 async {
-                    // It fails only if the leadership ends.
+                    // `record_token_key` fails only if the leadership ends.
                     let _ = service.record_token_key().await;
                 },
                 intents::drive_intents(service, replica),
                 service.expire_trash(replica, term),
                 service.drive_tree_removals(replica),
                 service.assign_accounts(replica),
-                service.repeat_deletions_after_migration(replica),
+                service.drive_reconciliations(replica, term),
                 intents::expire_spare_files(&service.context, replica),
                 service.record_renames(replica),
                 service.maintain_caches(replica),
@@ -231,7 +239,33 @@ impl RootService {
 
     fn get_replica(&self) -> Result<Replica<RootMachine>, RpcError> {
         let replica = self.get_any_replica()?;
-        replica.require_undiverged_state().map(|()| replica)
+        replica.require_undiverged_state()?;
+        self.require_newest_state(&replica).map(|()| replica)
+    }
+
+    /// A sole voter creates every map of its epoch, so a later map shows that it is an old copy.
+    fn require_newest_state(&self, replica: &Replica<RootMachine>) -> Result<(), RpcError> {
+        if !replica.is_sole_voter() {
+            return Ok(());
+        }
+        let known_map = self.context.cluster_router.get_map();
+        let own_map = replica.read_state().membership.map.clone();
+        if known_map.epoch != own_map.epoch || known_map.version <= own_map.version {
+            return Ok(());
+        }
+        Err(RpcError::Refused(format!(
+            "the only voter of the root group has map version {}, but version {} exists",
+            own_map.version, known_map.version
+        )))
+    }
+
+    /// Like [`Self::get_replica`], but a sole voter first asks all nodes for their maps, once.
+    async fn get_checked_replica(&self) -> Result<Replica<RootMachine>, RpcError> {
+        if self.get_any_replica()?.is_sole_voter() {
+            let fetch_map = async || drop(self.context.cluster_router.fetch_newest_map().await);
+            Box::pin(self.map_comparison.get_or_init(fetch_map)).await;
+        }
+        self.get_replica()
     }
 
     /// Also returns a diverged replica, from which an operator may recover the group.
@@ -252,7 +286,7 @@ impl RootService {
 
     /// Runs `query` on a state that reflects every command committed before the call.
     async fn query_latest<T>(&self, query: impl FnOnce(&RootMachine) -> T) -> Result<T, RpcError> {
-        let replica = self.get_replica()?;
+        let replica = self.get_checked_replica().await?;
         replica.wait_for_read_barrier().await?;
         require_migrated_state(&replica)?;
         Ok(query(&replica.read_state()))
@@ -260,7 +294,7 @@ impl RootService {
 
     /// When this returns, the map that the node serves reflects `command`.
     async fn execute_command(&self, command: RootCommand) -> Result<RootOutput, RpcError> {
-        let replica = self.get_replica()?;
+        let replica = self.get_checked_replica().await?;
         let output = replica.execute(command).await?;
         self.publish_map(&replica);
         output

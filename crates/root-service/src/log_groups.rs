@@ -15,7 +15,7 @@ use tokio::time::{Instant, sleep, timeout};
 use super::RootService;
 use super::machine::RootCommand;
 
-/// It doubles with each failure in a row, because each uses up a group ID.
+/// The timeout doubles with each failed formation in a row, because each uses up a group ID.
 const FIRST_FORMATION_TIMEOUT: Duration = Duration::from_secs(15);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 

@@ -65,8 +65,6 @@ pub enum RootCommand {
     },
     /// Records the timeout of holds that every leader must enforce.
     SetLeaseTimeout(Duration),
-    /// Clears [`RootMachine::must_repeat_deletions`].
-    FinishRepeatedDeletions,
     /// Applies any `command`, and adds `record` unless that fails.
     Audited {
         record: AuditRecord,
@@ -82,15 +80,12 @@ pub enum RootOutput {
     Claims(TokenClaims),
 }
 
-/// Its large parts are shared or persistent, so a clone is cheap.
+/// The state of the root group. Its large parts are shared or persistent, so a clone is cheap.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct RootMachine {
     pub(crate) namespace: Namespace,
     pub membership: Membership,
     pub(crate) tokens: TokenRegistry,
-    /// Set by the migration from format 1 or 2, whose recoveries could revive removed files.
-    #[serde(default)]
-    pub(crate) must_repeat_deletions: bool,
     #[serde(skip)]
     feature_level: u32,
     /// `None` below feature level 3.
@@ -124,7 +119,6 @@ impl RootMachine {
             namespace: Namespace::new(options.max_result_count, founding.unix_ms),
             membership: Membership::new(founding.map.clone()),
             tokens: TokenRegistry::new(founding.unix_ms),
-            must_repeat_deletions: false,
             feature_level: 0,
             lease_timeout: None,
             token_key_digest: None,
@@ -135,7 +129,6 @@ impl RootMachine {
     fn begin_epoch(&mut self, map: Arc<ClusterMap>, id: u64, skip: CounterSkip) {
         let own_count = self.membership.map.epoch.recovery_count;
         self.membership.adopt_map(map);
-        self.membership.skip_log_groups();
         self.publish_format_version();
         (self.tokens, self.token_key_digest) = (TokenRegistry::new(skip.unix_ms), None);
         self.retired_tokens.clear();
@@ -145,9 +138,10 @@ impl RootMachine {
         map.revoked_tokens.clear();
         // File IDs have too few bits for `skip`. Any node that has a file of a recovery that this
         // replica has missed also has its map, and URLs and pickles name the epoch.
-        let change_count = (recovery_count - own_count) * MAX_LOST_COMMAND_COUNT;
-        let version_count = skip.count_skipped(map.version);
-        self.skip_lost_commands(version_count, change_count);
+        let epoch_count = recovery_count - own_count;
+        self.membership.skip_log_groups(epoch_count);
+        let version_count = skip.count_skipped(self.membership.map.version);
+        self.skip_lost_commands(version_count, epoch_count * MAX_LOST_COMMAND_COUNT);
     }
 
     fn skip_lost_commands(&mut self, version_count: u64, change_count: u64) {
@@ -169,7 +163,10 @@ impl RootMachine {
     fn publish_format_version(&mut self) {
         let level = self.feature_level;
         if level >= MIN_FORMAT_VERSION && level > self.membership.map.format_version {
-            self.must_repeat_deletions |= self.membership.map.format_version < 3;
+            // The recoveries of formats 1 and 2 could revive removed files.
+            if self.membership.map.format_version < 3 {
+                self.namespace.unreconciled_groups.extend(self.membership.map.list_log_groups());
+            }
             self.membership.update_map(|map| map.format_version = level);
             // Converted copies of the map lack details, so all nodes must fetch the complete one.
             Arc::make_mut(&mut self.membership.map).skip_versions(0);
@@ -277,10 +274,6 @@ impl StateMachine for RootMachine {
                 self.lease_timeout = Some(timeout);
                 RootOutput::Done
             }
-            RootCommand::FinishRepeatedDeletions => {
-                self.must_repeat_deletions = false;
-                RootOutput::Done
-            }
             RootCommand::RaiseFeatureLevel(level) => {
                 self.raise_level(level);
                 RootOutput::Done
@@ -382,6 +375,22 @@ mod tests {
                 machine.restore_chunk(&chunk).unwrap();
             }
         }
+    }
+
+    /// The newest map is from before the first recovery's epoch has added its group.
+    #[test]
+    fn two_recoveries_from_one_copy_use_different_log_group_ids() {
+        let founding = FoundingRecord { map: create_map(3, 3).into(), unix_ms: 1 };
+        let mut copy = RootMachine::new(&founding, &RootOptions::default());
+        copy.apply(RootCommand::RaiseFeatureLevel(MIN_FORMAT_VERSION)).unwrap();
+        let mut map = copy.membership.map.clone();
+        let [first, second] = [1, 2].map(|epoch_id| {
+            let (mut machine, skip) = (copy.clone(), CounterSkip { unix_ms: 2, random: 3 });
+            machine.apply(RootCommand::BeginEpoch { map: map.clone(), epoch_id, skip }).unwrap();
+            map = machine.membership.map.clone();
+            machine.membership.get_next_log_group().unwrap()
+        });
+        assert!(second.0 >= first.0 + 64, "the next groups are {first} and {second}");
     }
 
     #[test]

@@ -20,7 +20,7 @@ use piecelog_rpc::{Peer, Responder, Router};
 use piecelog_service::feature_level::require_migrated_state;
 
 use super::cache_requests::list_dependencies;
-use super::intents::IntentWaiter;
+use super::intents::{IntentWaiter, describe_intent_timeout};
 use super::machine::{RootCommand, RootOutput};
 use super::{RootService, restricted_queries};
 
@@ -48,7 +48,6 @@ impl RootService {
         });
         router.add_async_handler(self, Self::get_result_count);
         self.add_peer_handler(router, Self::hold_files);
-        router.add_async_handler(self, Self::repeat_deletions);
     }
 
     /// Registers a handler whose responses, errors included, carry the revision of the namespace.
@@ -217,6 +216,9 @@ impl RootService {
             precondition_count <= MAX_PRECONDITIONS,
             "{precondition_count} preconditions exceed the limit of {MAX_PRECONDITIONS}"
         );
+        if let Some(hold) = request.options.creation_hold {
+            self.holder_timers.set_idle_time(hold.holder, Duration::ZERO);
+        }
         let mut recorded = RecordedRevisions::new();
         let applied = loop {
             self.confirm_leases(&request, &leases).await?;
@@ -294,6 +296,7 @@ impl RootService {
         request: &ChangeNamespace,
         file: FileKey,
     ) -> Result<Option<Result<AppliedChange>>, RpcError> {
+        self.wait_for_queued_intent(file).await?;
         self.wait_until(|namespace| !namespace.is_pending(file)).await?;
         self.read_namespace(|namespace| namespace.results.find_result(request))?
     }
@@ -353,7 +356,7 @@ impl RootService {
             waiter.get_or_insert_with(|| IntentWaiter::new(self));
             let Ok(Ok(())) = tokio::time::timeout_at(deadline, applied_index.changed()).await
             else {
-                return Err(RpcError::Interrupted("the file's log group has not answered".into()));
+                return Err(describe_intent_timeout());
             };
         }
         Ok(())

@@ -200,7 +200,9 @@ impl QuotaSession<'_> {
         };
         if room >= request.min_bytes {
             let surplus = room.saturating_sub(demand) / GRANT_DIVISOR;
-            let grant = Some((request.account, demand.min(room) + surplus));
+            let allowance = accounts.get(&key).map_or(0, |account| account.allowance_bytes);
+            let increase = (demand.min(room) + surplus).saturating_sub(allowance);
+            let grant = Some((request.account, increase));
             self.leader.reservations.retain(|_, (time, _)| time.elapsed() < RESERVATION_DURATION);
             self.leader.reservations.insert(key, (Instant::now(), surplus));
             let build_grant = |group| {

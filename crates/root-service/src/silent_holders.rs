@@ -19,9 +19,13 @@ impl RootService {
         self.get_leading_replica()?;
         let timeout = self.context.cluster_router.get_map().settings.lease_timeout;
         let mut released_count = 0;
-        for holder in self.query_latest(|state| state.namespace.holds.list_holders()).await? {
+        let holds = self.query_latest(|state| state.namespace.holds.clone()).await?;
+        for holder in holds.list_holders() {
             if self.holder_timers.get_idle_time(holder) > timeout {
-                let command = NamespaceCommand::ExpireHolder { holder };
+                let command = NamespaceCommand::ExpireHolder {
+                    holder,
+                    silent_state: holds.find_state(holder),
+                };
                 let description = ("pin release", format!("the holds of mount {holder}"));
                 let command =
                     self.audit_command(&peer, description, RootCommand::Namespace(command));

@@ -2,15 +2,18 @@
 //!
 //! A writer locks its file right after creating it, and the lock ends with its lease. A file without
 //! a lock in two consecutive scans is therefore abandoned. A writer that was paused for that long
-//! gets an error, because only the rename of the file acknowledges its data.
+//! gets an error, because only the rename of the file acknowledges its data. The staging
+//! directory of a clone is abandoned once its temporary file is gone.
 
 use std::collections::BTreeSet;
 
 use futures::{StreamExt, stream};
+use piecelog_namespace::Namespace;
 use piecelog_proto::log::locks::{FindLockConflict, Lock, LockKind, LockMode};
 use piecelog_proto::namespace::{
     ChangeNamespace, EntryKey, Location, NamespaceChange, WRITER_LOCK_RANGE,
 };
+use piecelog_proto::path::is_temporary_name;
 use piecelog_proto::{FileKey, LeaseId, RpcError};
 
 use super::RootService;
@@ -41,6 +44,11 @@ impl RootService {
                 .map(|(file, entry)| self.check_file(file, entry, unlocked_files.contains(&file)));
             let results: Vec<_> = checks.buffer_unordered(MAX_CONCURRENT_CHECKS).collect().await;
             unlocked_files = results.into_iter().flatten().collect();
+            let list_directories =
+                |namespace: &Namespace| namespace.tree.list_abandoned_directories();
+            for entry in self.read_namespace(list_directories).unwrap_or_default() {
+                self.remove_abandoned_entry(&entry).await;
+            }
         }
     }
 
@@ -54,10 +62,14 @@ impl RootService {
         let query = FindLockConflict { file, lease: LeaseId(0), lock: QUERY_LOCK };
         let Ok(None) = self.context.call_group(file.group, &query).await else { return None };
         if was_unlocked {
-            let error = self.remove_entry(&entry).await.err();
-            tracing::info!(?entry, ?error, "removing an abandoned temporary file");
+            self.remove_abandoned_entry(&entry).await;
         }
         Some(file)
+    }
+
+    async fn remove_abandoned_entry(&self, entry: &EntryKey) {
+        let error = self.remove_entry(entry).await.err();
+        tracing::info!(?entry, ?error, "removing an abandoned temporary entry");
     }
 
     async fn remove_entry(&self, entry: &EntryKey) -> Result<(), RpcError> {
@@ -66,7 +78,10 @@ impl RootService {
             request_id: self.context.environment.generate_random().into(),
             known_result_count: self
                 .read_namespace(|namespace| namespace.results.get_total_count())?,
-            change: NamespaceChange::Remove { location },
+            change: match is_temporary_name(&entry.name) {
+                true => NamespaceChange::Remove { location },
+                false => NamespaceChange::RemoveTree { location },
+            },
             options: Default::default(),
             leases: Vec::new(),
         };

@@ -9,7 +9,7 @@ use piecelog_namespace::NamespaceCommand;
 use piecelog_proto::trash::{
     DescribeHistories, GetTrashPolicy, ListTrash, MAX_TRASH_PAGE_LENGTH, TrashPage, TrashPolicy,
 };
-use piecelog_proto::{FileId, GroupId, RpcError};
+use piecelog_proto::{FileId, FileKey, GroupId, RpcError};
 use piecelog_raft::Replica;
 use piecelog_rpc::{Peer, Router};
 use tokio::time::{Instant, sleep};
@@ -52,15 +52,24 @@ impl RootService {
             let trash = trash.clone();
             move || {
                 let mut scoped = peer.get_scope().map(|scope| tree.restrict(scope));
-                trash.list_entries(&request, |file| {
-                    scoped.as_mut().is_none_or(|tree| tree.get_file_permissions(file).is_visible)
-                })
+                let (depth, mut hidden_files) = (request.path.components().count(), Vec::new());
+                let page = trash.list_entries(&request, |file| {
+                    let Some(tree) = &mut scoped else { return true };
+                    let is_visible = tree.get_file_permissions(file).is_visible;
+                    let is_hidden = !is_visible && tree.may_search_former_path(file, depth);
+                    hidden_files.extend(is_hidden.then_some(file));
+                    is_visible
+                });
+                hidden_files.sort_by_key(|&file| trash.needs_tag(file));
+                hidden_files.truncate(MAX_TRASH_PAGE_LENGTH);
+                (page, hidden_files)
             }
         };
         // A restricted token may have to pass many files that it cannot see.
-        let mut page = self.context.environment.run_blocking(list_entries).await;
+        let (mut page, hidden_files) = self.context.environment.run_blocking(list_entries).await;
         let mut files_by_group = BTreeMap::<GroupId, Vec<FileId>>::new();
-        for file in page.entries.iter().map(|entry| entry.removal.file) {
+        let files = page.entries.iter().map(|entry| entry.removal.file);
+        for file in files.chain(hidden_files.iter().copied()) {
             files_by_group.entry(file.group).or_default().push(file.id);
         }
         let context = &self.context;
@@ -73,17 +82,20 @@ impl RootService {
         });
         let summaries = try_join_all(Vec::from_iter(queries)).await?;
         let summaries = BTreeMap::from_iter(summaries.into_iter().flatten());
+        let find_kept_summary = |file: FileKey| {
+            let summary = (*summaries.get(&file.id)?)?;
+            (summary.tag_count > 0 || !trash.needs_tag(file)).then_some(summary)
+        };
         page.entries.retain_mut(|entry| {
-            let file = entry.removal.file;
-            let Some(&Some(summary)) = summaries.get(&file.id) else { return false };
-            entry.summary = summary;
-            summary.tag_count > 0 || !trash.needs_tag(file)
+            find_kept_summary(entry.removal.file).map(|summary| entry.summary = summary).is_some()
         });
+        page.has_hidden_files =
+            hidden_files.into_iter().any(|file| find_kept_summary(file).is_some());
         Ok(page)
     }
 
     pub(super) async fn expire_trash(&self, replica: &Replica<RootMachine>, term: u64) {
-        // It follows the previous command, so no time counts twice.
+        // `start_time` follows the previous command, so no time counts twice.
         let mut start_time = Instant::now();
         loop {
             let elapsed = start_time.elapsed();

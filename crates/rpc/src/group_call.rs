@@ -90,7 +90,7 @@ impl ClusterRouter {
         self.run_group_call(group, request, deadline, MAX_PROBE_DELAY).await
     }
 
-    /// Recalls the delegation of a file whenever that delays `request`.
+    /// Recalls the delegation of a file, or waits for an allowance, whenever that delays `request`.
     async fn run_group_call<R: Request>(
         &self,
         group: GroupId,
@@ -98,7 +98,7 @@ impl ClusterRouter {
         deadline: Instant,
         min_probe_delay: Duration,
     ) -> Result<R::Response, CallError> {
-        let mut may_have_applied = false;
+        let (mut may_have_applied, mut first_shortage_time) = (false, None);
         loop {
             let error = match self.send_attempts(group, request, deadline, min_probe_delay).await {
                 Ok(response) => return Ok(response),
@@ -112,6 +112,14 @@ impl ClusterRouter {
                 let recall =
                     Box::pin(self.send_attempts(group, &recall, deadline, MAX_PROBE_DELAY));
                 if recall.await.is_ok() {
+                    continue;
+                }
+            }
+            if error == RpcError::NoAllowance {
+                let elapsed = first_shortage_time.get_or_insert_with(Instant::now).elapsed();
+                let retry_time = Instant::now() + compute_backoff(elapsed);
+                Box::pin(tokio::time::sleep_until(retry_time.min(deadline))).await;
+                if retry_time < deadline {
                     continue;
                 }
             }
@@ -233,7 +241,9 @@ impl<R: Request> GroupCall<'_, R> {
                     | RpcError::LeaseEnded
                     | RpcError::ResultExpired
                     | RpcError::Delegated { .. }
+                    | RpcError::NoAllowance
             ) {
+                self.record_final_answer(&route);
                 return Err(error);
             }
             self.handle_refusal(route, &error);
@@ -244,12 +254,17 @@ impl<R: Request> GroupCall<'_, R> {
         }
     }
 
-    fn record_success(&self, route: &Route, first_recipient: Option<NodeId>) {
-        self.router.set_presumed_leader(self.group, route.node);
+    /// A final error shows, like a response, that the group and the relay serve requests.
+    fn record_final_answer(&self, route: &Route) {
         self.router.with_retry_gate(self.group, RetryGate::record_success);
         if let Some(relay) = &self.relay {
             relay.record_success(self.router, route.start_time.elapsed());
         }
+    }
+
+    fn record_success(&self, route: &Route, first_recipient: Option<NodeId>) {
+        self.router.set_presumed_leader(self.group, route.node);
+        self.record_final_answer(route);
         let latency = self.start_time.elapsed();
         let is_first_attempt =
             first_recipient == Some(route.node) && !route.is_detour && !self.was_interrupted;
@@ -319,7 +334,9 @@ impl<R: Request> GroupCall<'_, R> {
     /// Follows the success of another call.
     fn resume_call(&mut self) {
         let leader = self.router.get_presumed_leader(self.group);
-        if !leader.is_some_and(|leader| self.has_open_request(leader)) {
+        let is_relay_superseded =
+            self.relay.as_ref().is_some_and(|relay| relay.is_superseded(self.router));
+        if is_relay_superseded || !leader.is_some_and(|leader| self.has_open_request(leader)) {
             self.was_resumed = true;
             self.repeat_request(true);
         }
@@ -344,8 +361,12 @@ impl<R: Request> GroupCall<'_, R> {
     }
 
     fn has_open_request(&self, node: NodeId) -> bool {
+        self.find_open_request(node).is_some()
+    }
+
+    fn find_open_request(&self, node: NodeId) -> Option<&Route> {
         let mut routes = self.attempts.iter().map(|attempt| &attempt.route);
-        routes.any(|route| route.node == node && route.watched_leader.is_none())
+        routes.find(|route| route.node == node && route.watched_leader.is_none())
     }
 
     fn is_probe_premature(&self) -> bool {
@@ -365,7 +386,16 @@ impl<R: Request> GroupCall<'_, R> {
         let is_held = self.attempts.iter().any(Attempt::is_held)
             && self.last_answer_time.is_some_and(|time| time.elapsed() < LEADER_WATCH_TIMEOUT);
         let is_answer_due = !self.attempts.is_empty() && !is_held;
-        let relay = self.relay.take_if(|relay| !relay.record_wait(self.router, is_answer_due));
+        let attempt_time = match self.known_leader {
+            KnownLeader::Node(leader) => {
+                self.find_open_request(leader).map(|route| route.start_time)
+            }
+            _ => None,
+        };
+        let relay = self.relay.take_if(|relay| {
+            !relay.record_wait(self.router, is_answer_due)
+                || attempt_time.is_some_and(|time| relay.is_leader_silent(self.router, time))
+        });
         let Some(relay) = relay else { return false };
         self.relay = relay.select_next(self.router);
         self.known_leader = KnownLeader::Unknown;

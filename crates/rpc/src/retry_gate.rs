@@ -2,7 +2,7 @@
 //!
 //! Calls accumulate during an outage or an overload. If each repeated its request, the load on the
 //! group would grow with that backlog and sustain the overload. The calls therefore share one
-//! attempt per backoff interval of the oldest, and each success resumes two more calls.
+//! attempt per backoff interval of the oldest, and each final answer resumes two more calls.
 
 use std::collections::VecDeque;
 use std::time::Duration;

@@ -7,7 +7,7 @@ use bytes::Bytes;
 
 use crate::File;
 
-/// Its bytes are those that the file has when they are sent, so a receiver must verify them.
+/// A range has the bytes of its file at the time of sending, so a receiver must verify them.
 #[derive(Clone)]
 pub struct FileRange {
     pub file: Arc<dyn File>,

@@ -106,7 +106,10 @@ pub trait File: Send + Sync {
     /// Appends a range to `buffer` if [`File::is_cached`], and returns whether it has. It never blocks.
     fn append_cached(&self, offset: u64, length: usize, buffer: &mut Vec<u8>) -> bool;
 
-    /// Makes reads through this handle fetch only the requested ranges, within `limit`.
+    /// Makes reads through this handle fetch only the requested ranges.
+    fn disable_readahead(&self) {}
+
+    /// Like [`Self::disable_readahead`], and keeps the reads within `limit`.
     fn set_read_limit(&self, _limit: &DiskReadLimit) -> io::Result<()> {
         Ok(())
     }

@@ -28,7 +28,7 @@ struct FreeFile {
     length: u64,
 }
 
-/// Its methods may run concurrently, for example to create the next segment ahead of time.
+/// A directory of segments. Its methods may run concurrently, for example to create the next segment ahead of time.
 pub struct SegmentDirectory {
     environment: Environment,
     path: PathBuf,

@@ -24,7 +24,9 @@ use parking_lot::Mutex;
 use piecelog_log_service::{LogMachine, LogService};
 use piecelog_proto::cluster::ClusterMap;
 use piecelog_proto::consensus::{GetReplicaStatus, ReplicaStatus};
-use piecelog_proto::control::{FoundingRecord, GetGroupAssignment, WaitForReplicas};
+use piecelog_proto::control::{
+    FoundingRecord, GetGroupAssignment, ReachesSuitableLeader, WaitForReplicas,
+};
 use piecelog_proto::disks::LogDiskFault;
 use piecelog_proto::membership::RecoverGroups;
 use piecelog_proto::{GroupId, NodeId, RpcError};
@@ -38,7 +40,7 @@ use piecelog_witness::DiskWitness;
 use tokio::sync::watch;
 use tokio::time::timeout;
 
-use self::leader::LeaderDuties;
+use self::leader::{LeaderDuties, find_suitable_leader};
 use self::leader_watches::LeaderWatches;
 use crate::formation::Formation;
 use crate::peer_router::create_cluster_router;
@@ -134,6 +136,9 @@ impl ReplicaManager {
         self.log_service.register(router);
         router.add_async_handler(&self.leader_watches, LeaderWatches::wait_for_leader);
         router.add_async_handler(self, Self::wait_for_replicas);
+        router.add_async_handler(self, async |manager, ReachesSuitableLeader { group }| {
+            Ok(find_suitable_leader(&manager.context, group).await.is_some())
+        });
         router.add_handler(self, |manager, request: RecoverGroups, _, responder| {
             let detail = if request.is_root { "the root group" } else { "log groups" };
             let (router, recovery) =
@@ -324,7 +329,7 @@ impl ReplicaManager {
         };
         let local = select_status(self.host.list_replica_statuses(), group);
         if local.is_diverged || !local.conflicting_nodes.is_empty() {
-            // It may have the only copy of acknowledged writes.
+            // A diverged replica may have the only copy of acknowledged writes.
             return false;
         }
         let supersedes_local = |remote: ReplicaStatus| {

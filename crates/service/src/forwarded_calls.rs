@@ -17,6 +17,7 @@ use piecelog_proto::log::{
 };
 use piecelog_proto::namespace::Lookup;
 use piecelog_proto::quota::{ListAccounts, RequestAllowance, UpdateAccounts};
+use piecelog_proto::reconciliation::{BeginReconciliation, ContinueReconciliation, ReconcileGroup};
 use piecelog_proto::trash::{DescribeHistories, RestoreHistory, TrashHistory};
 use piecelog_proto::{GroupId, Request, Role, RpcError};
 use piecelog_rpc::Router;
@@ -51,6 +52,8 @@ macro_rules! define_forwardable_requests {
 }
 
 define_forwardable_requests!(
+    BeginReconciliation,
+    ContinueReconciliation,
     CreateHistory,
     DeleteHistories,
     EndTrees,
@@ -63,6 +66,7 @@ define_forwardable_requests!(
     HoldVersions,
     ListAccounts,
     Lookup,
+    ReconcileGroup,
     RecordRename,
     RenewLease,
     RequestAllowance,

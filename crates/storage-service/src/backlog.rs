@@ -12,7 +12,7 @@ use piecelog_storage::PartId;
 use rustc_hash::FxHashSet;
 use tokio::sync::Notify;
 
-use super::node::StorageNode;
+use super::node::{QUERY_TIMEOUT, StorageNode};
 use super::piece_repair::Part;
 use super::reclamation::query_piece_states;
 use super::remote_decoding::{DecoderFailures, fetch_rebuilt_shards};
@@ -99,12 +99,23 @@ impl Backlog {
         mut pieces: Vec<PieceId>,
     ) -> Result<Vec<(PieceId, Deferral)>, RpcError> {
         let Self { node, origin, storage_group, decoder_failures, .. } = self;
+        self.wait_for_queued_puts(&pieces).await;
+        self.retain_missing_pieces(&mut pieces).await;
         fetch_rebuilt_shards(node, *origin, *storage_group, &pieces, decoder_failures).await?;
         self.retain_missing_pieces(&mut pieces).await;
         match pieces.is_empty() {
             true => Ok(Vec::new()),
             false => repair_pieces(&self.node, self.origin, first_source, &[], &pieces).await,
         }
+    }
+
+    /// A new epoch cancels the repairs of the previous one, but not the puts that they have submitted.
+    /// The timeout lets a piece that is queued for a hung disk be stored on another.
+    async fn wait_for_queued_puts(&self, pieces: &[PieceId]) {
+        let mut queued_repairs = self.node.queued_repairs.subscribe();
+        let completion =
+            queued_repairs.wait_for(|queued| !pieces.iter().any(|piece| queued.contains(piece)));
+        let _ = tokio::time::timeout(QUERY_TIMEOUT, completion).await;
     }
 
     pub async fn retry_deferred_pieces(&self) {

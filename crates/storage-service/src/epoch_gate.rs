@@ -35,6 +35,11 @@ impl EpochGate {
     /// Records that epochs from `first_epoch` began after this process started. The map must
     /// already have every earlier epoch.
     pub fn set_first_epoch(&self, first_epoch: Epoch) {
+        let map_version = self.cluster_router.get_map().version;
+        assert!(
+            map_version + 1 >= first_epoch.0,
+            "I9: map version {map_version} does not seal the epochs before {first_epoch}"
+        );
         self.first_epoch.set(first_epoch).expect("a process rejoins its groups once");
     }
 

@@ -124,7 +124,7 @@ impl Handover {
         recipients: &[NodeId],
         offer: OfferPieces,
     ) -> Vec<PieceId> {
-        assert!(!recipients.is_empty(), "no part is deleted without a confirmation (I8)");
+        assert!(!recipients.is_empty(), "I8: no part may be deleted without a confirmation");
         if recipients.iter().any(|member| self.failed_members.contains(member)) {
             return Vec::new();
         }

@@ -16,7 +16,8 @@ use piecelog_service::NodeContext;
 use piecelog_service::log_activity::LogActivityWatcher;
 use piecelog_storage::{PartId, Piece, PieceInfo, PieceStore, PutCause, StoreDirectory};
 use rand::seq::IteratorRandom;
-use tokio::sync::Semaphore;
+use rustc_hash::FxHashSet;
+use tokio::sync::{Semaphore, watch};
 
 use super::StorageOptions;
 use super::disk_health::PutOutcomes;
@@ -48,6 +49,8 @@ pub struct StorageNode {
     pub read_permits: Semaphore,
     pub repair_throttle: RepairThrottle,
     pub repaired_bytes: AtomicU64,
+    /// The pieces whose repair puts are in the store's queues.
+    pub queued_repairs: watch::Sender<FxHashSet<PieceId>>,
     pub put_outcomes: Arc<PutOutcomes>,
 }
 
@@ -74,6 +77,7 @@ impl StorageNode {
             read_permits: Semaphore::new(options.max_concurrent_read_bytes as usize),
             repair_throttle: RepairThrottle::new(options.repair_bytes_per_second),
             repaired_bytes: AtomicU64::new(0),
+            queued_repairs: watch::Sender::default(),
             put_outcomes: Arc::default(),
             options,
         })

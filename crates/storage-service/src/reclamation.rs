@@ -106,6 +106,11 @@ fn adapt_interval(interval: Duration, piece_count: usize, max_interval: Duration
 
 /// Returns false, and deletes nothing, if the report of the deaths must be repeated.
 async fn delete_pieces(node: &StorageNode, gate: &mut DeletionGate, pieces: Vec<PieceId>) -> bool {
+    let group = gate.group;
+    assert!(
+        pieces.iter().all(|piece| piece.group == group),
+        "I6: log group {group} has reported the death of another group's piece"
+    );
     if !pieces.is_empty() && !gate.confirm_deaths(node).await {
         return false;
     }
@@ -185,7 +190,7 @@ impl Reclaimer {
             }
             let new_pieces = node.stored_piece_log.lock().take_unchecked(self.log_group);
             let piece_count = new_pieces.len() + std::mem::take(&mut self.death_count);
-            // Their writers settle most new pieces within this delay.
+            // Writers settle most new pieces within `max_interval`.
             self.schedule_pieces(new_pieces, max_interval);
             interval = adapt_interval(interval, piece_count, max_interval);
             // Events are not more frequent than `max_interval`.

@@ -10,13 +10,16 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::FutureExt;
 use futures::future::try_join_all;
 use parking_lot::Mutex;
 use piecelog_proto::cluster::ClusterMap;
 use piecelog_proto::repair::{MAX_PIECES_PER_READ, RebuildShards, StoredParts};
 use piecelog_proto::{NodeId, PieceId, RpcError, StorageGroupId};
+use piecelog_runtime::watch::read_watch;
 use piecelog_storage::PutCause;
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::handlers::check_limit;
 use super::node::{StorageNode, TRANSFER_TIMEOUT};
@@ -27,8 +30,9 @@ use super::transfer::{call_for_parts, pack_part};
 
 /// A member gets this many requests of a batch on average, so that a busy one can take fewer.
 const REQUESTS_PER_MEMBER: f64 = 3.0;
-const MIN_RETRY_INTERVAL: Duration = Duration::from_secs(1);
-/// A request can delay its batch until its timeout, so other decoders are preferred for this long.
+const RETRY_DELAY: Duration = Duration::from_secs(1);
+/// A request can delay its batch until its timeout, so for this long the decoder must first answer one
+/// without pieces.
 const FAILURE_PENALTY: Duration = Duration::from_secs(60);
 
 /// When each decoder has failed a request of one backlog, unless it has answered one since.
@@ -74,37 +78,65 @@ pub async fn fetch_rebuilt_shards(
     if decoders.is_empty() || group.list_slot_holders(slot).iter().any(is_source) {
         return Ok(());
     }
-    let queue = Mutex::new(VecDeque::from_iter(pieces.iter().copied()));
+    let queue = watch::Sender::new(VecDeque::from_iter(pieces.iter().copied()));
     let take_pieces = |share: f64| {
         let max_count = (share * pieces.len() as f64 / REQUESTS_PER_MEMBER).ceil() as usize;
-        let mut queue = queue.lock();
-        let piece_count = max_count.min(queue.len());
-        (piece_count > 0).then(|| Vec::from_iter(queue.drain(..piece_count)))
+        let mut pieces = Vec::new();
+        queue.send_modify(|queue| pieces.extend(queue.drain(..max_count.min(queue.len()))));
+        (!pieces.is_empty()).then_some(pieces)
+    };
+    // A request without pieces waits for the decoder's turn, and delays no piece meanwhile. Returns
+    // false if the decoder has failed, or the other decoders have taken all pieces.
+    let wait_for_decoder = async |decoder| {
+        let request = RebuildShards { origin, storage_group, slot, pieces: Vec::new() };
+        let probe = async {
+            loop {
+                sleep(RETRY_DELAY).await;
+                let result = call_for_parts(node, decoder, origin, &request, &[]).await;
+                if !matches!(result, Err(RpcError::Overloaded)) {
+                    failures.record_result(decoder, result.is_ok());
+                    return result.is_ok();
+                }
+            }
+        };
+        let mut queue = queue.subscribe();
+        tokio::select! {
+            biased;
+            () = queue.wait_for(VecDeque::is_empty).map(drop) => false,
+            is_available = probe => is_available,
+        }
     };
     let (epoch, urgency) = (group.current.epoch, Urgency::from_group(&map, group, node.id));
     // Returns false after an error other than `Overloaded`.
-    let run_decoder = async |(decoder, share)| {
-        while let Some(pieces) = take_pieces(share) {
+    let run_decoder = async |(decoder, share, mut is_available): (_, _, bool)| {
+        while (is_available || wait_for_decoder(decoder).await)
+            && let Some(pieces) = take_pieces(share)
+        {
             let (request, start_time) =
                 (RebuildShards { origin, storage_group, slot, pieces }, Instant::now());
             let result = call_for_parts(node, decoder, origin, &request, &request.pieces).await;
             let answer_count = result.as_ref().map_or(0, |transfer| transfer.results.len());
-            let has_other_pieces = !queue.lock().is_empty();
-            queue.lock().extend(&request.pieces[answer_count..]);
+            let has_other_pieces = !read_watch(&queue).is_empty();
+            queue.send_modify(|queue| queue.extend(&request.pieces[answer_count..]));
             failures.record_result(decoder, answer_count > 0);
             // Decoding here would take four times the rate, while more urgent work is waiting.
-            if matches!(result, Err(RpcError::Overloaded)) {
-                sleep_until(start_time + MIN_RETRY_INTERVAL).await;
+            is_available = !matches!(result, Err(RpcError::Overloaded));
+            if !is_available {
                 // The overload may end long before the batch. Only its last pieces are left to the others.
                 if has_other_pieces {
                     continue;
                 }
+                sleep_until(start_time + RETRY_DELAY).await;
                 break;
             }
             let Some(transfer) = result.ok().filter(|_| answer_count > 0) else { return Ok(false) };
             let shards = transfer.results.into_iter().flatten().flatten();
             let puts = Vec::from_iter(shards.map(|shard| {
-                assert_eq!(Part::from(shard.shard), target, "a node stores only its own slot (I8)");
+                assert_eq!(
+                    Part::from(shard.shard),
+                    target,
+                    "I8: a node must store only its own slot"
+                );
                 submit_part(node, shard, storage_group, epoch, PutCause::Repair)
             }));
             let cost_bytes = transfer.byte_count + puts.len() * PIECE_COST_BYTES;
@@ -117,10 +149,11 @@ pub async fn fetch_rebuilt_shards(
         Ok::<_, RpcError>(true)
     };
     // An overloaded decoder can return its pieces to the queue after the others have finished.
-    while !queue.lock().is_empty() {
+    while !read_watch(&queue).is_empty() {
         let selection = failures.select_decoders(&decoders);
-        let shares = compute_shares(&map, &selection);
-        let runs = Vec::from_iter(selection.into_iter().zip(shares).map(run_decoder));
+        let shares = decoders.iter().zip(compute_shares(&map, &decoders));
+        let roles = shares.map(|(&decoder, share)| (decoder, share, selection.contains(&decoder)));
+        let runs = Vec::from_iter(roles.map(run_decoder));
         if try_join_all(runs).await?.contains(&false) {
             break;
         }

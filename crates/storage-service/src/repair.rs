@@ -64,7 +64,7 @@ pub async fn repair_pieces(
         let start_time = Instant::now();
         let byte_count = batch.run_round(node).await;
         let results = Vec::from_iter(batch.recovered.drain(..).map(|piece| {
-            assert_eq!(Part::from(piece.shard), target, "a node stores only its own slot (I8)");
+            assert_eq!(Part::from(piece.shard), target, "I8: a node must store only its own slot");
             submit_part(node, piece, storage_group, group.current.epoch, PutCause::Repair)
         }));
         let cost_bytes = byte_count + results.len() * PIECE_COST_BYTES;
@@ -118,7 +118,12 @@ pub fn submit_part(
     cause: PutCause,
 ) -> oneshot::Receiver<Result<(), RpcError>> {
     let (sender, receiver) = oneshot::channel();
-    let completion = |result| drop(sender.send(result));
+    let (queued_repairs, piece) = (node.queued_repairs.clone(), part.id);
+    queued_repairs.send_modify(|pieces| _ = pieces.insert(piece));
+    let completion = move |result| {
+        queued_repairs.send_modify(|pieces| _ = pieces.remove(&piece));
+        drop(sender.send(result));
+    };
     node.store_piece(part, storage_group, epoch, cause, completion);
     receiver
 }

@@ -10,6 +10,8 @@ use piecelog_runtime::Throttle;
 use tokio::sync::watch;
 use tokio::time::Instant;
 
+const STEPS_PER_SECOND: u64 = 10;
+
 /// The default is that of a verification, which is the lowest.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Urgency {
@@ -38,6 +40,7 @@ type Waiters = watch::Sender<BTreeSet<(Reverse<Urgency>, u64)>>;
 
 pub struct RepairThrottle {
     throttle: Throttle,
+    step_bytes: usize,
     /// Only the first uses `throttle`.
     waiters: Waiters,
     next_number: AtomicU64,
@@ -52,25 +55,36 @@ pub struct Turn<'a> {
 impl RepairThrottle {
     pub fn new(bytes_per_second: u64) -> Self {
         let (waiters, next_number) = Default::default();
-        Self { throttle: Throttle::new(bytes_per_second), waiters, next_number }
+        let step_bytes = bytes_per_second.div_ceil(STEPS_PER_SECOND) as usize;
+        Self { throttle: Throttle::new(bytes_per_second), step_bytes, waiters, next_number }
     }
 
     /// Waits for the earlier callers of the same urgency, and for all of a higher one.
     pub async fn wait_for_turn(&self, urgency: Urgency) -> Turn<'_> {
         let key = (Reverse(urgency), self.next_number.fetch_add(1, Ordering::Relaxed));
         self.waiters.send_modify(|waiters| _ = waiters.insert(key));
-        let (turn, mut waiters) = (Turn { owner: self, key }, self.waiters.subscribe());
-        drop(waiters.wait_for(|waiters| waiters.first() == Some(&key)).await);
+        let turn = Turn { owner: self, key };
+        turn.wait_until_first().await;
         turn
     }
 
-    /// Waits until work of `byte_count` bytes that began at `start_time` is within the rate.
+    /// Waits until work of `byte_count` bytes that began at `start_time` is within the rate. More urgent
+    /// work goes first after each step, because one batch can take many seconds of a low rate.
     pub async fn consume_bytes(&self, urgency: Urgency, start_time: Instant, byte_count: usize) {
-        self.wait_for_turn(urgency).await.consume_bytes(start_time, byte_count).await;
+        let turn = self.wait_for_turn(urgency).await;
+        for offset in (0..byte_count).step_by(self.step_bytes) {
+            turn.wait_until_first().await;
+            self.throttle.consume_bytes(start_time, self.step_bytes.min(byte_count - offset)).await;
+        }
     }
 }
 
 impl Turn<'_> {
+    async fn wait_until_first(&self) {
+        let mut waiters = self.owner.waiters.subscribe();
+        drop(waiters.wait_for(|waiters| waiters.first() == Some(&self.key)).await);
+    }
+
     pub async fn consume_bytes(self, start_time: Instant, byte_count: usize) {
         self.owner.throttle.consume_bytes(start_time, byte_count).await;
     }
@@ -103,6 +117,17 @@ mod tests {
             start_time.elapsed().as_secs_f64().round() as u64
         });
         assert_eq!(join_all(streams).await, [30, 30, 20, 20, 10, 10]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn urgent_work_interrupts_a_large_batch() {
+        let (throttle, start_time) = (RepairThrottle::new(1000), Instant::now());
+        let batches = [(0, 20_000), (1, 1000)].map(async |(missing_count, byte_count)| {
+            let urgency = Urgency { missing_count, is_for_own_part: true };
+            throttle.consume_bytes(urgency, start_time, byte_count).await;
+            start_time.elapsed().as_secs_f64().round() as u64
+        });
+        assert_eq!(join_all(batches).await, [21, 1]);
     }
 
     #[test]

@@ -111,6 +111,12 @@ impl Synchronizer {
     pub fn is_synchronized(&self, epoch: Epoch) -> bool {
         let map = self.node.cluster_router.get_map();
         let Some(group) = map.storage_groups.get(&self.storage_group) else { return false };
+        let (own_epoch, first_epoch) =
+            (self.membership.epoch, self.node.epoch_gate.get_first_epoch());
+        assert!(
+            first_epoch.is_ok_and(|first_epoch| first_epoch <= own_epoch),
+            "I9: the node counts toward epoch {own_epoch}, which began before its start"
+        );
         // A listing defers its pieces before it counts, so the listings must be read first.
         epoch == self.membership.epoch
             && is_covered(&group.previous, |peer| self.get_listing(&map, peer))
@@ -354,7 +360,7 @@ impl Synchronizer {
             if self.is_synchronized(epoch)
                 && members.iter().all(|id| answers.get(id) == Some(&true))
             {
-                assert_eq!(group.current, self.membership, "an epoch has one membership (I8)");
+                assert_eq!(group.current, self.membership, "I8: an epoch must have one membership");
                 submit_command(&self.node, StorageCommand::CompleteChange { storage_group, epoch })
                     .await;
                 tracing::info!(%storage_group, %epoch, "completed the change of a storage group");

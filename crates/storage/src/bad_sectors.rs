@@ -34,12 +34,12 @@ pub(crate) async fn check_suspect_containers(
             {
                 container.state = ContainerState::Failed;
             }
-        } else if container.is_suspect && container.state == ContainerState::Closed {
+        } else if container.needs_sector_check && container.state == ContainerState::Closed {
             let file = disk.open_uncached_file(&disk.build_path(container.name)).await?;
             let has_bad_sector = scan_file(disk, &*file).await?.is_some();
             let mut catalog = catalog.lock();
             let container = catalog.get_container_mut(id);
-            container.is_suspect = false;
+            container.needs_sector_check = false;
             if has_bad_sector {
                 tracing::error!(%disk, ?container.name, "a file has a bad sector, and is replaced");
                 container.state = ContainerState::Failed;

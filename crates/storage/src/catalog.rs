@@ -38,7 +38,7 @@ pub(crate) enum ContainerState {
     Closed,
     /// Recovery could not identify all of its pieces. It is kept as durable evidence of that.
     Damaged,
-    /// It is cleaned regardless of its garbage, and its file is not reused.
+    /// A failed container is cleaned regardless of its garbage, and its file is not reused.
     Failed,
 }
 
@@ -48,7 +48,7 @@ pub(crate) struct Container {
     pub name: ContainerName,
     pub state: ContainerState,
     /// Whether a piece in it was found corrupt since it was last checked for bad sectors.
-    pub is_suspect: bool,
+    pub needs_sector_check: bool,
     /// Whether a restart would miss pieces, because the file is deleted or its metadata is corrupt.
     pub is_unrecoverable: bool,
     /// Increases when its owner starts and ends a replacement of its metadata, and is odd meanwhile.
@@ -80,7 +80,7 @@ impl Container {
 
     /// Returns whether its dead space may be overwritten or returned to the file system.
     pub fn is_reusable(&self) -> bool {
-        self.state == ContainerState::Closed && !self.is_suspect && !self.is_unrecoverable
+        self.state == ContainerState::Closed && !self.needs_sector_check && !self.is_unrecoverable
     }
 
     /// Fails like [`piecelog_runtime::File::check_linked`] if a restart may not find a new piece.
@@ -148,7 +148,7 @@ impl Catalog {
             disk,
             name: ContainerName { kind, sequence },
             state: ContainerState::Open,
-            is_suspect: false,
+            needs_sector_check: false,
             is_unrecoverable: false,
             rewrite_count: 0,
             verification_time: Arc::default(),
@@ -179,7 +179,7 @@ impl Catalog {
         let container = self.containers.remove(&id).expect("the container is registered");
         assert_eq!(
             container.live_bytes, 0,
-            "{:?} is discarded with live pieces (I6)",
+            "I6: {:?} is discarded with live pieces",
             container.name
         );
         self.layouts.remove(&id);
@@ -351,12 +351,12 @@ impl Catalog {
     /// Does nothing if the piece has been moved, replaced or deleted since it was read.
     pub fn mark_corrupt(&mut self, piece: &StoredPiece) {
         if self.is_current(piece) && self.corrupt_pieces.insert(piece.info.get_part_id()) {
-            let Container { disk, name, is_suspect, is_unrecoverable, .. } =
+            let Container { disk, name, needs_sector_check, is_unrecoverable, .. } =
                 self.get_container_mut(piece.location.container);
             if !disk.health.has_failed() && !*is_unrecoverable {
                 tracing::error!(piece = %piece.info.id, %disk, ?name, "found a corrupt piece");
                 disk.health.request_probe();
-                *is_suspect = true;
+                *needs_sector_check = true;
             }
         }
     }

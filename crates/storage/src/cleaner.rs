@@ -56,7 +56,7 @@ impl Cleaner {
                 break;
             }
             match self.catalog.lock().containers.get_mut(&id) {
-                // It has no destination, or holds a corrupt piece that must be replaced or deleted.
+                // The pieces have no destination, or one is corrupt and must be replaced or deleted.
                 Some(container) if container.live_bytes > 0 => container.postpone_maintenance(),
                 _ => emptied_count += 1,
             }

@@ -137,7 +137,7 @@ impl DiskHealth {
     }
 }
 
-/// It counts single seconds, so that a pause of the process does not look like a disk that hangs.
+/// The timeout counts single seconds, so that a pause of the process does not look like a disk that hangs.
 /// The count restarts whenever another slow operation completes, because the disk is then only busy.
 async fn limit_operation<T>(
     health: &DiskHealth,

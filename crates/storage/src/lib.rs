@@ -44,3 +44,5 @@ pub use index::Partition;
 pub use options::StoreOptions;
 pub use piece::{PartId, Piece, PieceError, PieceInfo, PutCause, VerifiedChunks};
 pub use store::{OpenedFragment, PieceFilter, PieceStore, SlotFragment, StoreStatistics};
+#[doc(hidden)]
+pub use volume::generator::generate_volume_metadata;

@@ -35,7 +35,7 @@ pub(crate) struct SpanRead {
     /// The same for all reads of one call.
     source: ReadSource,
     pub piece: StoredPiece,
-    /// It lies within the piece.
+    /// The span lies within `piece`.
     pub span: Range<u32>,
     /// The released chunks that touch the span. They are read as zeros.
     pub released: ChunkRanges,

@@ -31,7 +31,7 @@ pub(crate) struct ContainerContent {
     pub allocated_bytes: u64,
     pub overhead_bytes: u64,
     pub written_bytes: u64,
-    /// Their container ID is not set.
+    /// The container ID of these pieces is not set.
     pub pieces: Vec<StoredPiece>,
     /// The subset of `pieces` that is known to be corrupt.
     pub corrupt_pieces: Vec<StoredPiece>,

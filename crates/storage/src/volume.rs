@@ -18,6 +18,7 @@ pub(crate) mod appender;
 pub(crate) mod files;
 mod format;
 mod free_space;
+pub(crate) mod generator;
 pub(crate) mod layout;
 pub(crate) mod lifecycle;
 pub(crate) mod reader;

@@ -135,6 +135,11 @@ fn parse_temporary_path<'a>(path: &'a str, prefix: &str) -> Option<&'a str> {
     name.split('.').next()
 }
 
+/// Returns whether the temporary `path` is that of a [`Staging`], whose inode has never had another.
+pub fn is_staging_path(path: &str) -> bool {
+    path.rsplit('.').nth(1) == Some("new")
+}
+
 struct Update<'a> {
     pass: &'a Pass,
     tree: &'a Tree,

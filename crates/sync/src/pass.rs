@@ -15,7 +15,7 @@ use crate::content::{BLOCK_BYTES, SourceChanged};
 
 /// The number of inodes that are scanned or copied at a time.
 pub const MAX_CONCURRENT_INODES: usize = 128;
-/// These limit the transfers of more than one block, and the others, which bounds the memory.
+/// These two counts limit the transfers of more than one block, and the others, which bounds the memory.
 const MAX_CONCURRENT_LARGE_TRANSFERS: usize = 4;
 const MAX_CONCURRENT_SMALL_BYTES: usize = 64 << 20;
 

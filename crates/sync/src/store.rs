@@ -62,7 +62,7 @@ async fn look_up_directory(client: &Client, path: &str) -> Result<InodeId> {
 }
 
 /// Returns the location of the relative `path` below `top`, which follows no symbolic link.
-fn locate_entry(top: InodeId, path: &str) -> Result<Location> {
+fn locate_entry(top: InodeId, path: &str) -> piecelog_client::Result<Location> {
     Ok(Location {
         base: top,
         path: StorePath::parse(&format!("/{path}"))?,

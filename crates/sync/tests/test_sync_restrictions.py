@@ -67,7 +67,21 @@ def test_copy_that_exceeds_a_quota_is_not_published(
         second_client.remove_quota(limited)
     sync.run(directory, directory)
     assert_equal_trees(client, second_client, directory)
-    assert len(second_client.list_trash(directory)) == (0 if keeps_quota else 1)
+    assert second_client.list_trash(directory) == []
+
+
+def test_abandoned_staging_file_bypasses_a_trash_for_all_files(
+    sync, client, second_client, directory
+):
+    second_client.create_directory(directory)
+    second_client.set_trash_policy(directory, all_files=True)
+    second_client.set_quota(directory, max_bytes=MIB)
+    client.create(f"{directory}/grid").write(0, generate_data(2 * MIB))
+    sync.assert_failure("exceed the quota", directory, directory)
+    assert len(second_client.list(directory)) == 1
+    client.remove(f"{directory}/grid")
+    sync.run(directory, directory)
+    assert second_client.list(directory) == second_client.list_trash(directory) == []
 
 
 def test_removed_copy_is_in_the_trash_under_its_path(sync, client, second_client, directory):

@@ -50,7 +50,7 @@ Pruning and a restore's background copy cannot be refused, so their memory must 
 An error instead of the wider answer was rejected. Both answers err on the safe side, and callers complete their work with them: they read again
 and retry after `ConflictError`, or copy some unchanged bytes. Another error would stop those programs, and needs a mark on each merged range.
 
-A tester's model once saw diffs that were wider than documented below these limits. All three profiles pass on the 6,000 new seeds from 100,000.
+The model of an independent test once saw diffs that were wider than documented below these limits. All three profiles pass on the 6,000 new seeds from 100,000.
 They check exactness only for intervals of writes and appends. A temporary check of the documented bounds for truncations and restores of at most ten
 runs, at level 3, found no wider diff in about 17,000 such intervals. Replacements and clones remain unchecked.
 

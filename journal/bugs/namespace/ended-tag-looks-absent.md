@@ -6,7 +6,7 @@ So did a removed file whose tag ended between the lookup and the pin, or whose h
 **Cause.** The root group could not tell an ended name from one that never existed, and the `NotFound` of the log group passed through unchanged.
 
 **Fix.** The root group keeps the last 16,384 ended names, and answers `VersionExpired` for a path that selects only such a name. Waits ignore them. A version that a tag lists
-but its log group lacks also gives `VersionExpired`.
+but its log group lacks also gives `VersionExpired`. A [set of paths](../../decisions/directory-tags.md#former-tags) has since replaced that list.
 
 | Rejected option | Reason |
 |---|---|

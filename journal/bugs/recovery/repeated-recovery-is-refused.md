@@ -14,3 +14,5 @@ be told from a command with a wrong name.
 **Tests.** `a_recovery_that_names_a_forgotten_node_deletes_the_removed_files` and `a_recovery_that_names_a_running_node_deletes_the_removed_files`.
 
 **Cost.** A refusal takes 3 s longer without a root majority. Otherwise it takes as long as that step, which waits 8 s if a log group does not answer.
+
+**Superseded** by the [reconciliation](../../decisions/reconciliation.md), which needs no command. `an_interrupted_recovery_deletes_only_the_removed_files` replaces both tests.

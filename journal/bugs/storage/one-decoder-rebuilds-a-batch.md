@@ -17,4 +17,16 @@ In one trace, one member then decoded 94 of 103 pieces, the last 40 while the ot
 
 Shortening the penalty of a failed decoder from 60 to 10 s gained nothing more.
 
-**Test.** Its limit is now two thirds of one node's time, about 150 s. That held for 34 seeds, of which five exceeded 120 s. It detects the old code only on some seeds.
+Five of 34 seeds still exceeded 120 s, and the test's limit was raised to about 150 s.
+
+## A verification held the repair rate for 16 s
+
+**Wrong guess.** The penalty kept a decoder out of a whole batch. Such a decoder now joins once it has answered a request without pieces, which delays no piece.
+By itself, that left 89 to 115 s in ten seeds, and two more above 120 s.
+
+**Cause.** A log of the requests showed idle decoders that answered after 16 to 19 s. Once a group with two lost members was rebuilt, the root leader verified it.
+A verification has the lowest urgency, but then took the throttle for its whole batch: 2 MiB at 128 KiB/s. At the default rate, that is 10 ms.
+
+**Fix.** A batch consumes the rate in steps of 100 ms, and more urgent work goes first after each. With both changes, 16 seeds take 69 to 84 s; the fetched bytes alone need about 63 s.
+
+**Test.** The limit is 120 s again.

@@ -114,6 +114,19 @@ Both episodes still fail on some seeds, and any change of timing selects others.
 `growth-under-load`, the emptiest node was full, so no move could help: it had 5.2% free at a utilization of 81% against 94%, and 0.9% free at 49% against 65%.
 The rest of such a store is neither pieces nor free. We suspect the headers and unused ends of segments of 64 KiB, but did not measure them. The checks are unchanged.
 
+A later sweep measured it. `growth-of-small-stores` passed 60 seeds, and `growth-under-load` failed 3 of about 48. In each, the emptiest node was an added one with three
+quarters of the others' capacity, and 28 to 49% of it was neither pieces nor free.
+
+| Overhead | Example on a store of 1.7 to 2.4 MB |
+|---|---|
+| A segment has 1/32 of the capacity, and loses 20 KiB: two headers, a footer and an unused end | Files of 45 KB held 13 to 30 KB of pieces |
+| A recycled file limits its next segment to its length, which can be three quarters of the usual size | 45 KB instead of 55 |
+| An open segment takes the whole of a recycled file, and is not cleaned | Two files of 76 KB held 5 KB |
+
+Truncating the unused end at sealing, and a recycled file on a nearly full disk, gave 72% of pieces instead of 60% in `overhead_of_segments_takes_little_of_a_small_store`, which
+needs 75%. 46 seeds passed with it and none failed its balance, but 15 others, the slowest, ran out of real time on an overloaded machine, so that proves nothing. It was not kept: it changes
+how a full disk reuses its files, for stores that only the simulator has. That test is an expected failure.
+
 ## Cost
 
 No format or message changed. Only disks below 256 MiB, or volumes below 8 MiB, are affected by the store's fix. Below 16 MiB, an open volume can hold more dead space than before.

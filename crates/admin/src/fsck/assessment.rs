@@ -77,8 +77,7 @@ mod tests {
             let copies =
                 holders.iter().map(|&node| (NodeId(node), Some(CopyStatus::Valid { length: 1 })));
             let (copies, group) = (copies.collect(), Some(group.clone().into()));
-            let piece =
-                PieceCopies { piece: Default::default(), group, copies, released: Vec::new() };
+            let piece = PieceCopies { group, copies, ..Default::default() };
             assert_eq!(assess_piece(&piece), expected);
         }
     }
@@ -99,8 +98,7 @@ mod tests {
             });
             let copies = members.iter().copied().zip(statuses).collect();
             let group = Some(group.clone().into());
-            let piece =
-                PieceCopies { piece: Default::default(), group, copies, released: Vec::new() };
+            let piece = PieceCopies { group, copies, ..Default::default() };
             assert_eq!(assess_piece(&piece), expected);
         }
     }

@@ -20,8 +20,14 @@ use piecelog_proto::shard::ChunkRanges;
 use piecelog_proto::storage::GetStorageStatus;
 use piecelog_proto::{FileKey, GroupId, NodeId, PieceId, Request, Result, StorageGroupId};
 use piecelog_rpc::ClusterRouter;
+use tokio::sync::{OnceCell, Semaphore};
 use tokio::time::Instant;
 
+/// A file with more pieces is large, and waits until few other large files are being verified.
+const MAX_SMALL_PIECE_COUNT: usize = 4;
+const CONCURRENT_LARGE_FILE_COUNT: usize = 8;
+/// Beyond this many, the results for the pieces of small files are discarded.
+const MAX_SHARED_RESULT_COUNT: usize = 1 << 16;
 const CONCURRENT_BATCH_COUNT: usize = 8;
 /// A pack of small writes appears on many pages. Beyond this many pieces, it may be verified again.
 const MAX_REMEMBERED_PIECE_COUNT: usize = 1 << 20;
@@ -32,6 +38,7 @@ const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 /// After a timeout, a node is not asked for this long.
 const RETRY_DELAY: Duration = Duration::from_secs(30);
 
+#[derive(Clone, Default)]
 pub struct PieceCopies {
     pub piece: PieceId,
     /// `None` if the cluster map lacks the group.
@@ -40,6 +47,8 @@ pub struct PieceCopies {
     pub copies: Vec<(NodeId, Option<CopyStatus>)>,
     /// The released chunks of each of `copies`.
     pub released: Vec<ChunkRanges>,
+    /// Whether the piece was verified for another file.
+    pub is_reused: bool,
 }
 
 impl PieceCopies {
@@ -62,12 +71,21 @@ pub struct Verifier {
     start_time: Instant,
     /// The nodes that have failed to answer, each with the time from which it is asked again.
     unreachable_nodes: Mutex<BTreeMap<NodeId, Instant>>,
+    large_file_permits: Semaphore,
+    shared_results: Mutex<BTreeMap<PieceId, Arc<OnceCell<Option<PieceCopies>>>>>,
 }
 
 impl Verifier {
     /// `timeout` applies to each request to a log group, and to each verification.
     pub fn new(router: ClusterRouter, timeout: Duration) -> Self {
-        Self { router, timeout, start_time: Instant::now(), unreachable_nodes: Mutex::default() }
+        Self {
+            router,
+            timeout,
+            start_time: Instant::now(),
+            unreachable_nodes: Mutex::default(),
+            large_file_permits: Semaphore::new(CONCURRENT_LARGE_FILE_COUNT),
+            shared_results: Mutex::default(),
+        }
     }
 
     /// Returns the nodes that have failed to answer, and whose copies are thus unverified.
@@ -84,7 +102,7 @@ impl Verifier {
         mut on_piece: impl FnMut(PieceCopies),
     ) -> Result<()> {
         let (group, file) = (key.group, Some(key.id));
-        let mut partial_pieces = BTreeMap::new();
+        let (mut partial_pieces, mut permit) = (BTreeMap::new(), None);
         let (mut next_cursor, mut verified_pieces) = (Some(Default::default()), BTreeSet::new());
         while let Some(cursor) = next_cursor {
             let (router, deadline) = (&self.router, Instant::now() + self.timeout);
@@ -98,29 +116,20 @@ impl Verifier {
             }
             let mut pieces = BTreeSet::from_iter(page.pieces);
             pieces.retain(|piece| verified_pieces.insert(piece.id));
-            let mut remaining = Vec::from_iter(pieces);
-            while !remaining.is_empty() {
-                let batches = split_into_batches(&self.router.get_map(), &remaining);
-                let mut results = stream::iter(batches)
-                    .map(|(storage_group, batch)| async move {
-                        let ids = batch.iter().map(|piece| piece.id).collect();
-                        self.verify_batch(storage_group, ids).await.ok_or(batch)
-                    })
-                    .buffer_unordered(CONCURRENT_BATCH_COUNT);
-                remaining.clear();
-                while let Some(result) = results.next().await {
-                    match result {
-                        Ok(mut verified) => {
-                            let is_partial = |copies: &mut PieceCopies| {
-                                !copies.released.iter().all(ChunkRanges::is_empty)
-                            };
-                            let partial = verified.extract_if(.., is_partial);
-                            partial_pieces.extend(partial.map(|copies| (copies.piece, copies)));
-                            verified.into_iter().for_each(&mut on_piece);
-                        }
-                        Err(batch) => remaining.extend(batch),
-                    }
+            let mut add_piece =
+                |copies: PieceCopies| match copies.released.iter().all(ChunkRanges::is_empty) {
+                    true => on_piece(copies),
+                    false => _ = partial_pieces.insert(copies.piece, copies),
+                };
+            let is_small = page.next_cursor.is_none() && pieces.len() <= MAX_SMALL_PIECE_COUNT;
+            if is_small && permit.is_none() {
+                let verifications = pieces.iter().map(|&piece| self.verify_shared_piece(piece));
+                join_all(verifications).await.into_iter().flatten().for_each(add_piece);
+            } else {
+                if permit.is_none() {
+                    permit = Some(self.large_file_permits.acquire().await);
                 }
+                self.verify_pieces(Vec::from_iter(pieces), &mut add_piece).await;
             }
             next_cursor = page.next_cursor;
             if partial_pieces.len() > next_cursor.map_or(0, |_| MAX_PARTIAL_PIECE_COUNT) {
@@ -129,6 +138,51 @@ impl Verifier {
             }
         }
         Ok(())
+    }
+
+    /// Calls `on_piece` for each of `pieces` that has not died.
+    async fn verify_pieces(
+        &self,
+        mut pieces: Vec<PieceLocation>,
+        on_piece: &mut impl FnMut(PieceCopies),
+    ) {
+        while !pieces.is_empty() {
+            let batches = split_into_batches(&self.router.get_map(), &pieces);
+            let mut results = stream::iter(batches)
+                .map(|(storage_group, batch)| async move {
+                    let ids = batch.iter().map(|piece| piece.id).collect();
+                    self.verify_batch(storage_group, ids).await.ok_or(batch)
+                })
+                .buffer_unordered(CONCURRENT_BATCH_COUNT);
+            pieces.clear();
+            while let Some(result) = results.next().await {
+                match result {
+                    Ok(verified) => verified.into_iter().for_each(&mut *on_piece),
+                    Err(batch) => pieces.extend(batch),
+                }
+            }
+        }
+    }
+
+    /// Reuses the result for another small file, because thousands of them may share one pack.
+    /// Returns `None` if the piece has died.
+    async fn verify_shared_piece(&self, piece: PieceLocation) -> Option<PieceCopies> {
+        let result = {
+            let mut results = self.shared_results.lock();
+            if results.len() >= MAX_SHARED_RESULT_COUNT {
+                results.clear();
+            }
+            results.entry(piece.id).or_default().clone()
+        };
+        let mut is_reused = true;
+        let verify_piece = async || {
+            is_reused = false;
+            let mut result = None;
+            self.verify_pieces(vec![piece], &mut |copies| result = Some(copies)).await;
+            result
+        };
+        let copies = result.get_or_init(verify_piece).await.clone()?;
+        Some(PieceCopies { is_reused, ..copies })
     }
 
     /// Death is permanent, so a chunk that is live after its verification was released wrongly.
@@ -189,7 +243,7 @@ impl Verifier {
                 .iter()
                 .map(|chunks| chunks.get(index).cloned().unwrap_or_default())
                 .collect();
-            PieceCopies { piece, group: group.clone(), copies, released }
+            PieceCopies { piece, group: group.clone(), copies, released, is_reused: false }
         };
         let mut results: Vec<_> = pieces.iter().enumerate().map(collect_copies).collect();
         let is_intact = |statuses: &Vec<CopyStatus>| {

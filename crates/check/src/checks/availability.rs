@@ -23,7 +23,7 @@ pub struct FaultFreeInterval {
 
 pub enum Machines {
     Simulated,
-    /// Their load can delay a read beyond the clients' timeout.
+    /// The load of real machines can delay a read beyond the clients' timeout.
     Real {
         timeout_us: Option<u64>,
     },

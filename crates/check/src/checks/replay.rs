@@ -64,7 +64,7 @@ pub struct Replay<'a, 'b> {
     min_resume_index: usize,
     /// The indexes of the unnumbered reads that have matched a state.
     matched_read_indexes: BTreeSet<usize>,
-    /// Those that have differed from every state so far. The state that such a read contradicts
+    /// The reads that have differed from every state so far. The state that such a read contradicts
     /// may end before another, whose own pending calls are then not the cause of the violation.
     unmatched_read_indexes: BTreeSet<usize>,
     /// How many more versions the unknown and the unnumbered writes can explain.

@@ -109,7 +109,7 @@ impl BufferedActor<'_> {
         read.await.map(drop)
     }
 
-    /// It ignores failures, as some programs do.
+    /// A burst ignores failures, as some programs do.
     async fn run_burst(&mut self, Handle { file, target }: &Handle) -> Result<()> {
         let buffered = BufferedFile::new(file, |_| {});
         for remaining_count in (0..self.rng.random_range(1..MAX_BURST_LENGTH)).rev() {

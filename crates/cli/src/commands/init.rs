@@ -1,9 +1,10 @@
 //! `init`: generates the configurations of a multi-machine cluster, or of further nodes for one.
 
+use std::collections::BTreeMap;
 use std::net::Ipv6Addr;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, anyhow, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use piecelog_client::{CONFIG_FILE_NAME, Environment};
 use piecelog_launcher::config_files::{
@@ -75,6 +76,7 @@ impl InitCommand {
     }
 
     fn create_cluster(&self) -> Result<()> {
+        check_letter_case(&self.nodes)?;
         let mut spec = ClusterSpec::new(self.nodes.clone());
         spec.uses_tls = !self.no_tls;
         let log_replica_count = spec.choose_default_voter_count();
@@ -111,6 +113,7 @@ impl InitCommand {
                 authority.as_ref(),
             )?);
         }
+        check_letter_case(&configs)?;
         if configs[..existing_count].iter().all(|config| config.site.is_some()) {
             describe_sites(&configs)?;
         }
@@ -143,6 +146,27 @@ impl InitCommand {
     }
 }
 
+/// Two spellings of one hall, rack or host would count as two, which could then hold all copies of a piece.
+fn check_letter_case(nodes: &[NodeConfig]) -> Result<()> {
+    let mut spellings = BTreeMap::new();
+    for NodeConfig { address, site, failure_domain, .. } in nodes {
+        let values = [
+            ("address", Some(address)),
+            ("site", site.as_ref()),
+            ("domain", failure_domain.as_ref()),
+        ];
+        for (key, value) in values {
+            let Some(value) = value else { continue };
+            let first_value = *spellings.entry((key, value.to_lowercase())).or_insert(value);
+            ensure!(
+                first_value == value,
+                "{key} {value:?} differs from {first_value:?} only in letter case; use one spelling"
+            );
+        }
+    }
+    Ok(())
+}
+
 fn parse_node(text: &str) -> Result<NodeConfig> {
     let mut fields = text.split(',').map(str::trim);
     let address = fields.next().unwrap_or_default();
@@ -150,9 +174,9 @@ fn parse_node(text: &str) -> Result<NodeConfig> {
     let mut spec = NodeConfig::new(name, add_default_port(address), "");
     spec.data_directories.clear();
     for field in fields {
-        let (key, value) = field
-            .split_once('=')
-            .ok_or_else(|| anyhow!("{field:?} must have the form KEY=VALUE"))?;
+        let (key, value) = field.split_once('=').with_context(|| {
+            format!("{field:?} must have the form KEY=VALUE; repeat --node for each node")
+        })?;
         match (key.trim(), value.trim()) {
             ("name", name) => spec.name = name.to_owned(),
             ("site", site) => spec.site = Some(site.to_owned()),

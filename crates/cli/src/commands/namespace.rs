@@ -93,7 +93,7 @@ impl RemoveCommand {
 pub struct MoveCommand {
     /// File or directory
     source: String,
-    /// Its new path or, with a final slash, its new directory; missing directories are created
+    /// New path or, with a final slash, new directory; missing directories are created
     target: String,
     /// Replace an existing target, which goes to the trash if it has tags
     #[arg(long, short = 'f', visible_alias = "force")]

@@ -8,7 +8,7 @@ use piecelog_admin::{TagSummary, list_directory_tag_summaries, list_tag_summarie
 use piecelog_client::{Client, ErrorKind, NewTag, Version, VersionSelector};
 use serde_json::json;
 
-use crate::arguments::{GlobalOptions, parse_duration};
+use crate::arguments::{GlobalOptions, parse_ttl};
 use crate::exit_code::UsageError;
 use crate::output::format_table;
 
@@ -40,7 +40,7 @@ pub struct AddCommand {
     /// Name of the tag, which must not be all digits
     name: String,
     /// Time after which the tag is removed [default: never]
-    #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
+    #[arg(long, value_name = "DURATION", value_parser = parse_ttl)]
     ttl: Option<Duration>,
     /// Move the tag if it names another version
     #[arg(long, short = 'f', visible_alias = "force")]
@@ -134,5 +134,10 @@ impl AddCommand {
 fn format_row(tag: &TagSummary) -> [String; 3] {
     let format_seconds = |seconds| humantime::format_duration(Duration::from_secs(seconds));
     let ttl = tag.ttl_seconds.map(|seconds| format_seconds(seconds.ceil() as u64).to_string());
-    [tag.name.clone(), tag.version.to_string(), ttl.unwrap_or_else(|| "-".to_owned())]
+    let loss = tag.lost_file_count.map(|count| format!(" (lost files: {count})"));
+    [
+        tag.name.clone() + &loss.unwrap_or_default(),
+        tag.version.to_string(),
+        ttl.unwrap_or_else(|| "-".to_owned()),
+    ]
 }

@@ -15,7 +15,7 @@ use piecelog_proto::namespace::{ChangeOptions, NamespaceChange, Owner};
 use piecelog_proto::path::StorePath;
 use serde_json::json;
 
-use crate::arguments::{GlobalOptions, parse_duration};
+use crate::arguments::{GlobalOptions, parse_ttl};
 use crate::output::{format_table, format_time, print_message};
 use crate::standard_streams::is_output_closed;
 
@@ -61,7 +61,7 @@ pub struct CreateCommand {
     #[arg(long = "gid", value_name = "N", requires = "uid", value_delimiter = ',')]
     gids: Vec<u32>,
     /// Time after which the token expires [default: never]
-    #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
+    #[arg(long, value_name = "DURATION", value_parser = parse_ttl)]
     ttl: Option<Duration>,
     /// Write a client configuration with the token to this file, instead of printing the token
     #[arg(long, short, value_name = "FILE")]

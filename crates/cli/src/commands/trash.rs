@@ -43,7 +43,7 @@ pub enum TrashCommand {
 
 #[derive(Args)]
 pub struct PolicyCommand {
-    /// Its policy also applies in the subdirectories that have none
+    /// Directory, whose policy also applies in the subdirectories that have none
     #[arg(default_value = "/")]
     directory: String,
     /// Time for which a removed file is kept; 0s deletes files at once (24h in a new cluster)

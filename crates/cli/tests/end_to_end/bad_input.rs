@@ -28,6 +28,44 @@ fn usage_errors_exit_with_2() {
     cli.assert_failure("read /file --timeout 30", 2, "such as 500ms, 30s, 5m or 72h");
     cli.assert_failure("tag add /file step --rank 0", 2, "--rank-count");
     cli.assert_failure("node run", 2, "needs a node configuration");
+    cli.assert_failure("truncate /file --size 1.000", 2, "a number of bytes has no point");
+    cli.assert_failure("tag add /file step --ttl 0", 2, "omit --ttl for no expiry");
+    cli.assert_failure("token create job --role reader --ttl 0s", 2, "omit --ttl for no expiry");
+    cli.assert_failure("init --dir secrets --node a,b,c", 2, "repeat --node for each node");
+}
+
+#[test]
+fn init_refuses_two_spellings_of_one_name() {
+    let (cli, directory) = (Cli::without_cluster(), tempfile::tempdir().unwrap());
+    let init = format!("init --dir {}", directory.path().display());
+    for (nodes, expected_message) in [
+        (
+            "a,site=hall --node b,site=Hall --node c,site=office",
+            "site \"Hall\" differs from \"hall\"",
+        ),
+        ("a,domain=rack --node b,domain=Rack --node c", "domain \"Rack\" differs from \"rack\""),
+        ("a --node A --node c", "address \"A:7400\" differs from \"a:7400\""),
+    ] {
+        cli.assert_failure(&format!("{init} --node {nodes}"), 1, expected_message);
+    }
+    cli.run(&format!("{init} --node a,domain=rack --node b --node c"));
+    cli.assert_failure(&format!("{init} --add --node d,domain=RACK"), 1, "only in letter case");
+}
+
+#[test]
+fn log_filter_without_a_level_is_reported() {
+    for (filter, is_reported) in [
+        ("warning", true),
+        ("piecelog=all", true),
+        ("WARN", false),
+        ("warn,raft=debug", false),
+        ("", false),
+    ] {
+        let mut command = Cli::without_cluster().build_command("completions bash");
+        let output = command.env("PIECELOG_LOG", filter).output().unwrap();
+        let messages = String::from_utf8_lossy(&output.stderr);
+        assert_eq!(messages.contains("is ignored; expected LEVEL"), is_reported, "{filter:?}");
+    }
 }
 
 #[test]

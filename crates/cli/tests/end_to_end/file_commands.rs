@@ -32,6 +32,8 @@ fn each_change_creates_one_readable_version() {
     assert_eq!(cli.run("read /run7/grid.nc --offset 2 --length 2"), "he");
     assert_eq!(cli.run("read /run7/grid.nc --offset 3 --length 1MiB"), "eL");
     assert_eq!(cli.run("read /run7/grid.nc --offset 40KB"), "");
+    assert_eq!(cli.run("cat /run7/grid.nc --offset 2 --length 2"), "he");
+    assert_eq!(cli.run("list /run7"), "grid.nc");
     assert!(cli.run("stat /run7/grid.nc").contains("version:  4"));
 }
 

@@ -123,3 +123,16 @@ fn a_node_with_its_configuration_from_a_fifo_stops_after_a_reload() {
     wait_until("the node exits", || process.0.try_wait().unwrap().is_some());
     assert!(process.0.wait().unwrap().success());
 }
+
+#[test]
+fn audit_describes_quotas_and_trash_policies_as_options() {
+    let cluster = TestCluster::start();
+    cluster.cli.run("mkdir /run");
+    cluster.cli.run("quota set /run --bytes 1MB --files 7");
+    cluster.cli.run("trash policy /run --all-files --retention 90s");
+    cluster.cli.run("trash policy /run --inherit");
+    let records = cluster.cli.run("audit /run");
+    for detail in ["--bytes 1000000 --files 7", "--retention 90s --all-files", "--inherit"] {
+        assert!(records.lines().any(|record| record.ends_with(detail)), "{records}");
+    }
+}

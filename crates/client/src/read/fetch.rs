@@ -70,7 +70,7 @@ struct Fetch<'a> {
     last_error: Option<RpcError>,
 }
 
-/// It counts toward the load of its node until it is dropped.
+/// An open request counts toward the load of its node until it is dropped.
 struct OpenRequest<'a> {
     session: &'a Session,
     batch: Batch,

@@ -18,10 +18,18 @@ use crate::{Client, TaggedTree};
 impl TaggedTree {
     /// Creates `target_path` with the entries, links, modes and owners of this tree. No data is copied.
     ///
-    /// It is not atomic: a failure after the first change gives `OutcomeUnknown`.
+    /// A directory appears whole or not at all. It is built beside `target_path`, so the token must
+    /// be able to create entries there.
     pub async fn clone_to(&self, target_path: &str) -> Result<()> {
-        let copy = TreeCopy::new(self, Location::parse(target_path)?, Entries::new()).await?;
-        copy.describe_failure(copy.apply_changes(false).await)
+        let target = Location::parse(target_path)?;
+        if !self.top().inode.is_directory() {
+            let copy = TreeCopy::new(self, target, Entries::new()).await?;
+            return copy.describe_failure(copy.apply_changes(false).await);
+        }
+        let build = |top| async move {
+            TreeCopy::new(self, top, Entries::new()).await?.apply_changes(false).await
+        };
+        self.client.publish_directory(target, build).await
     }
 
     /// Makes the live entries at the path of the top equal to this tree, and removes all others there.

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use futures::{StreamExt, TryStreamExt, stream};
 use piecelog_proto::directory_tags::{TaggedContent, TaggedEntry};
 use piecelog_proto::namespace::{Inode, Location};
-use piecelog_proto::path::is_unpublished_name;
+use piecelog_proto::path::is_unpublished_entry;
 use piecelog_proto::{ErrorKind, Result};
 
 use super::{MAX_CONCURRENT_REQUESTS, join_paths};
@@ -54,8 +54,7 @@ impl Client {
             entry.content = Some(TaggedContent { version, size, committed_unix_ms });
         } else if inode.is_directory() {
             children = self.list_inodes(&inode.id.into()).await?.entries;
-            children
-                .retain(|(name, inode)| inode.get_file().is_none() || !is_unpublished_name(name));
+            children.retain(|(name, inode)| !is_unpublished_entry(name, inode.kind));
         }
         Ok((entry, children))
     }

@@ -80,7 +80,7 @@ impl RecordBuilder {
         }
         self.pieces.extend(last_piece);
         let pieces = self.pieces.iter().map(|piece| piece.description).collect();
-        let record = Record { pieces, runs: self.packer.into_runs() };
+        let record = Record { pieces, runs: self.packer.into_runs(self.pieces.len()) };
         Ok((record, RecordPieces { lease, _pieces: self.pieces }))
     }
 

@@ -80,8 +80,10 @@ impl PiecePacker {
         (self.piece_index == 0).then_some((&self.runs, &self.piece))
     }
 
-    pub(crate) fn into_runs(self) -> SmallVec<[Run; 1]> {
-        assert!(self.piece.is_empty(), "piece {} was not taken", self.piece_index);
+    /// Returns the runs of a record that has `durable_count` pieces.
+    pub(crate) fn into_runs(self, durable_count: usize) -> SmallVec<[Run; 1]> {
+        let piece_count = self.piece_index as usize + usize::from(!self.piece.is_empty());
+        assert_eq!(durable_count, piece_count, "I1: each piece of a record must be durable");
         self.runs
     }
 
@@ -159,7 +161,8 @@ mod tests {
             }
         }
         pieces.extend(packer.take_piece());
-        (pieces, packer.into_runs().into_vec())
+        let runs = packer.into_runs(pieces.len());
+        (pieces, runs.into_vec())
     }
 
     fn apply_rows(content: &mut [u8], rows: StridedRange, data: &[u8]) {
@@ -224,5 +227,14 @@ mod tests {
                 prop_assert!((1..=factor * piece_bytes).contains(&piece.len()));
             }
         }
+    }
+
+    #[test]
+    #[should_panic = "I1: each piece"]
+    fn a_record_without_one_of_its_pieces_stops_the_process() {
+        let mut packer = PiecePacker::new(4);
+        packer.piece = Bytes::from_static(b"data");
+        packer.take_piece();
+        packer.into_runs(0);
     }
 }

@@ -357,7 +357,7 @@ impl Upload<'_> {
         let winner = self.attempts.remove(attempt_index);
         assert!(
             winner.state.rule.is_quorum(winner.state.get_durable_slots()),
-            "an accepted piece is durable on a quorum (I1)"
+            "I1: an accepted piece must be durable on a quorum"
         );
         let latency = winner.start_time.elapsed();
         self.session.hedge_policy.lock().record_success(self.get_transfer(), latency);
@@ -382,7 +382,14 @@ impl Upload<'_> {
 
     fn describe_failure(&self) -> Error {
         let length = self.data.len();
+        let map = self.session.router.get_map();
         match (self.full_nodes.len(), &self.last_error) {
+            _ if map.requires_site_redundancy && !map.has_replicated_group_across_sites() => {
+                format_error!(
+                    Unavailable,
+                    "no storage group would survive the loss of a site: see `piecelog status`"
+                )
+            }
             (0, None) => format_error!(Unavailable, "the cluster has no storage group"),
             (0, Some(cause)) => format_error!(
                 Unavailable,

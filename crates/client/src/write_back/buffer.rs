@@ -31,7 +31,7 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(2);
 pub(super) enum Phase {
     Acquiring,
     Active,
-    /// It serves no more calls, commits its batches, and is then released.
+    /// The buffer serves no more calls. It commits its batches, and then releases the delegation.
     Ending,
     Ended,
 }

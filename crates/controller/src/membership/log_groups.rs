@@ -15,7 +15,7 @@ use crate::voter_placement::compute_min_site_excess;
 /// File IDs begin with that of their group, and JSON readers need them below 2^53.
 const MAX_GROUP_ID: GroupId = GroupId((1 << 13) - 1);
 /// An upper bound for the number of new groups that no node knows after the loss of the root group.
-const MAX_LOST_GROUP_COUNT: u16 = 64;
+const MAX_LOST_GROUP_COUNT: u64 = 64;
 
 impl Membership {
     /// Returns `None` once the IDs are used up.
@@ -69,9 +69,10 @@ impl Membership {
     }
 
     /// Abandons the groups that the lost commands of a recovered root group may have given files.
-    pub fn skip_log_groups(&mut self) {
-        let last_group = GroupId(self.get_last_group().0 + MAX_LOST_GROUP_COUNT);
-        self.last_abandoned_group = last_group.min(MAX_GROUP_ID);
+    /// Each of the `epoch_count` epochs that they belong to may have skipped IDs, and used the next ones.
+    pub fn skip_log_groups(&mut self, epoch_count: u64) {
+        let last_id = u64::from(self.get_last_group().0) + epoch_count * MAX_LOST_GROUP_COUNT;
+        self.last_abandoned_group = GroupId(last_id.min(MAX_GROUP_ID.0.into()) as u16);
         if let Some(group) = self.map.forming_group {
             self.abandon_log_group(group);
         }
@@ -105,7 +106,7 @@ mod tests {
         membership.apply(MembershipCommand::AbandonLogGroup { group: second }).unwrap();
 
         let third = begin_group(&mut membership);
-        membership.skip_log_groups();
+        membership.skip_log_groups(1);
         let fourth = begin_group(&mut membership);
         let groups = [first, second, third, fourth];
         assert_eq!(groups.map(|group| group.0), [9, 10, 11, 76]);

@@ -242,7 +242,10 @@ impl<'a, 'b> Balancer<'a, 'b> {
         let slot = group.find_slot(source).expect("the source has a slot");
         others.retain(|&member| member != source);
         let vacancy = self.domains.find_vacancy(group.scheme, &others);
-        move |node, location| vacancy.accepts(location) && may_take_slot(group, node, slot)
+        let site = self.domains.find_move_site(source);
+        move |node, location| {
+            vacancy.accepts(location) && site.accepts(location) && may_take_slot(group, node, slot)
+        }
     }
 
     /// A balancing move takes neither node far past the mean, so that no data moves twice, and it

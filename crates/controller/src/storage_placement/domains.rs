@@ -28,14 +28,24 @@ pub struct Domains {
 pub struct Vacancy {
     closed_domains: Vec<Option<usize>>,
     /// The site of the mirror that lacks a member.
-    site: Option<usize>,
+    site: SiteFilter,
     has_site_domains: bool,
 }
 
 impl Vacancy {
     pub fn accepts(&self, location: Option<Location>) -> bool {
         !self.closed_domains.contains(&select_domain(location, self.has_site_domains))
-            && self.site.is_none_or(|site| location.is_some_and(|location| location.site == site))
+            && self.site.accepts(location)
+    }
+}
+
+/// Accepts the locations in one site, or all of them.
+#[derive(Clone, Copy)]
+pub struct SiteFilter(Option<usize>);
+
+impl SiteFilter {
+    pub fn accepts(self, location: Option<Location>) -> bool {
+        self.0.is_none_or(|site| location.is_some_and(|location| location.site == site))
     }
 }
 
@@ -84,7 +94,18 @@ impl Domains {
         let sites = members.iter().filter_map(|&member| Some(self.get_location(member)?.site));
         let count_members = |&site: &usize| sites.clone().filter(|&other| other == site).count();
         let site = scheme.is_mirrored.then(|| sites.clone().min_by_key(count_members)).flatten();
-        Vacancy { closed_domains, site, has_site_domains: self.has_site_domains(scheme) }
+        Vacancy {
+            closed_domains,
+            site: SiteFilter(site),
+            has_site_domains: self.has_site_domains(scheme),
+        }
+    }
+
+    /// Returns the only site to which an optional move may take the slot of `member`. With two storage
+    /// sites, a group without mirrors awaits its conversion, and would otherwise depend on both.
+    pub fn find_move_site(&self, member: NodeId) -> SiteFilter {
+        let location = self.get_location(member).filter(|_| self.storage_site_count == 2);
+        SiteFilter(location.map(|location| location.site))
     }
 
     /// Returns whether too many of `members` share the failure domain of `member`.

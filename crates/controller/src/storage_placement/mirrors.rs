@@ -2,7 +2,8 @@
 //!
 //! A member is replaced only within its site, so a site that is down causes no rebuild. A group changes
 //! its scheme only if its placement has become invalid: it lacks mirrors although the cluster has two
-//! storage sites, or a site can no longer hold its mirror.
+//! storage sites, or a site can no longer hold its mirror. No conversion to copies is reversed, so coded
+//! groups wait while only one of the two sites is large enough for them.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -78,9 +79,18 @@ pub(super) fn select_scheme(
 ) -> RedundancyScheme {
     let sites = map.list_storage_sites();
     let scheme = RedundancyScheme { is_mirrored: sites.len() == 2, ..old_scheme };
-    let fits_sites = || sites.iter().all(|site| can_hold_mirror(map, domains, scheme, site));
+    let fitting_count = sites.iter().filter(|site| can_hold_mirror(map, domains, scheme, site));
+    let (fitting_count, is_coding_enabled) =
+        (fitting_count.count(), map.settings.redundancy == Redundancy::Auto);
     match scheme.is_mirrored {
-        true if scheme.is_coded() && fits_sites() => scheme,
+        true if scheme.is_coded() && fitting_count == 2 => scheme,
+        // The other site may be joining node by node.
+        true if old_scheme == RedundancyScheme::CODED
+            && fitting_count == 1
+            && is_coding_enabled =>
+        {
+            old_scheme
+        }
         true => RedundancyScheme::MIRRORED_REPLICATED,
         false if scheme == RedundancyScheme::CODED && can_place_code(map, domains) => scheme,
         false => RedundancyScheme::REPLICATED,
@@ -113,6 +123,9 @@ fn convert_groups(
     let (mut commands, mut added_bytes) = (BTreeMap::new(), BTreeMap::new());
     for (old_scheme, groups) in groups_by_scheme {
         let scheme = select_scheme(map, domains, old_scheme);
+        if scheme == old_scheme && !scheme.is_mirrored {
+            continue;
+        }
         let mut planner = Planner::new(map, domains, scheme, expired_nodes, plan);
         for (storage_group, group) in groups {
             let Some(members) = planner.choose_members(&sites, Some(group), usize::MAX) else {

@@ -87,7 +87,7 @@ fn a_cluster_that_gains_two_sites_converts_its_groups_and_keeps_their_parts() {
     for (node_count, expected) in [(4, MIRRORED[2]), (8, MIRRORED[2]), (14, MIRRORED[0])] {
         let old_map = create_labeled_cluster(node_count, 2);
         let mut map = old_map.clone();
-        assert!(!map.protects_uploads_from_site_loss());
+        assert!(!map.requires_site_redundancy);
         let commands = plan_storage_commands(&map, &BTreeSet::new(), &assume_empty_nodes(&map));
         apply_storage_commands(&mut map, &commands);
         assert_groups_span_sites(&map);

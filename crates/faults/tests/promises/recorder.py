@@ -6,6 +6,7 @@ import json
 import os
 import sys
 import time
+import traceback
 
 from cells import decode_cells
 
@@ -26,7 +27,7 @@ client = piecelog.connect(timeout=0.3 if ROLE == "minority" else 60.0)
 
 
 def is_running():
-    return not os.path.exists(f"{WORK_DIRECTORY}/stop")
+    return not any(os.path.exists(f"{WORK_DIRECTORY}/{name}") for name in ("stop", f"stop-{ROLE}"))
 
 
 def record_call(kind, path, function, **arguments):
@@ -47,7 +48,8 @@ def record_call(kind, path, function, **arguments):
     except piecelog.Error as error:
         response = {"error": type(error).__name__, "message": str(error)}
     except OSError as error:
-        response = {"error": errno.errorcode[error.errno]}
+        statement = traceback.extract_tb(error.__traceback__)[-1].line
+        response = {"error": errno.errorcode[error.errno], "statement": statement}
     response.setdefault("end", time.monotonic())
     if "data" in response:
         response["runs"] = decode_cells(response.pop("data"))

@@ -4,6 +4,8 @@ import itertools
 import json
 import os
 import random
+import re
+import select
 import shutil
 import signal
 import subprocess
@@ -13,7 +15,10 @@ from concurrent.futures import ThreadPoolExecutor
 
 assert os.getpid() == 1, "start runner.py through `run`"
 WORK_DIRECTORY, SEED, DURATION = sys.argv[1], int(sys.argv[2]), float(sys.argv[3])
-HAS_SITES = sys.argv[4] == "sites"
+LAYOUT = sys.argv[4]
+HAS_SITES, HAS_MIGRATION = LAYOUT == "sites", LAYOUT == "migration"
+# From 64 nodes, clients use relays.
+STORAGE_NODE_COUNT = {"plain": 8, "migration": 8, "sites": 6, "relays": 62}[LAYOUT]
 SOURCE_DIRECTORY = os.path.dirname(os.path.abspath(__file__))
 MOUNTS = ["plain", "writeback", "writeback2"]
 os.chdir(WORK_DIRECTORY)
@@ -28,7 +33,7 @@ os.environ.update(
 )
 log_nodes, storage_nodes = (
     [f"log{index}" for index in range(5 if HAS_SITES else 3)],
-    [f"storage{index}" for index in range(6 if HAS_SITES else 8)],
+    [f"storage{index}" for index in range(STORAGE_NODE_COUNT)],
 )
 HALLS = {
     "hall-a": ["log0", "log1", *storage_nodes[:3]],
@@ -89,20 +94,10 @@ def describe_node(name):
     )
 
 
-def start_node(name, *flags):
-    nodes[name] = start_process(
-        name,
-        [
-            "piecelog",
-            "node",
-            "run",
-            f"secrets/nodes/{name}.toml",
-            "--set",
-            "limits.memory=1GiB",
-            *flags,
-        ],
-        name,
-    )
+def start_node(name, *flags, program=None):
+    flags = flags if program else ("--set", "limits.memory=1GiB", *flags)
+    arguments = [program or "piecelog", "node", "run", f"secrets/nodes/{name}.toml", *flags]
+    nodes[name] = start_process(name, arguments, name)
 
 
 def kill_node(name):
@@ -122,8 +117,8 @@ def wait_until(condition, timeout):
     return True
 
 
-def is_healthy():
-    return run_command("piecelog status --check --brief --timeout 3s", check=False).returncode == 0
+def is_healthy(program="piecelog"):
+    return not run_command(f"{program} status --check --brief --timeout 3s", check=False).returncode
 
 
 def build_sync_command(name):
@@ -148,6 +143,8 @@ def start_client(role):
         environment.update(
             PIECELOG_CONFIG=f"{WORK_DIRECTORY}/secrets/{list(HALLS)[index % 3 - 1]}.toml"
         )
+    if role.startswith("previous"):
+        environment.update(PYTHONPATH=f"{WORK_DIRECTORY}/previous")
     if role == "mpi":
         environment.update(LD_PRELOAD=os.environ["MPI_IO_LIBRARY"], UCX_TLS="self")
     clients[index] = (
@@ -173,6 +170,21 @@ def wait_for_client(index, timeout):
     role, process = clients.pop(index)
     if not wait_until(lambda: process.poll() is not None, timeout) or process.returncode:
         problems.append(f"client {role} has exit code {process.returncode}")
+
+
+def kill_clients(indexes):
+    start = time.monotonic()
+    for index in indexes:
+        clients.pop(index)[1].kill()
+    record_event("kill-client", "hot", start, killed_processes=indexes)
+
+
+def kill_mount(name):
+    """Returns once the server has exited, so that the event covers all calls that it has received."""
+    descriptor = os.pidfd_open(find_mount_processes(name)[0])
+    signal.pidfd_send_signal(descriptor, signal.SIGKILL)
+    select.select([descriptor], [], [])
+    os.close(descriptor)
 
 
 def find_mount_processes(name):
@@ -363,10 +375,11 @@ def inject_client_faults(rng, deadline):
         start = time.monotonic()
         index = rng.choice([index for index, (role, _) in list(clients.items()) if role == "hot"])
         if fault == "kill-client":
-            clients.pop(index)[1].kill()
+            kill_clients([index])
             start_client("hot")
-        elif fault == "kill-mount":
-            os.kill(find_mount_processes(name)[0], signal.SIGKILL)
+            continue
+        if fault == "kill-mount":
+            kill_mount(name)
         elif fault == "partition-mount":
             move_hosts([name], "offline")
             time.sleep(rng.uniform(3.5, 6.5))
@@ -388,6 +401,61 @@ def sample_status(deadline):
         while time.monotonic() < deadline - 8:
             time.sleep(6)
             output.write(run_command("piecelog status --json --timeout 3s", check=False).stdout)
+    with open("logs/status.jsonl") as samples:
+        if not re.search(r'"sealed_bytes": *[1-9]', samples.read()):
+            problems.append("no status reports sealed_bytes > 0, so sealing was not tested")
+
+
+def initialize_cluster(program, *options):
+    run_command(
+        f"{program} init --dir secrets --log-groups 3 --retention 2s --history-size 0 --lease-timeout 20s --replacement-timeout 10s "
+        + " ".join([*options, *map(describe_node, log_nodes + storage_nodes)])
+    )
+
+
+def start_cluster():
+    initialize_cluster("piecelog", "--seal-after 2s")
+    for hall in HALLS:
+        with open("secrets/client.toml") as source, open(f"secrets/{hall}.toml", "w") as output:
+            output.write(f'site = "{hall}"\n{source.read()}')
+    for name in log_nodes + storage_nodes:
+        start_node(name, *["--new-cluster"] * (name == "log0"))
+
+
+def migrate_cluster(rng):
+    """Records 30 s of the previous release, kills it during writes, and interrupts the migration of its disks."""
+    checkout = os.environ["PREVIOUS_RELEASE"]
+    program = f"{checkout}/target/debug/piecelog"
+    shutil.copytree(f"{checkout}/bindings/python/piecelog", "previous/piecelog")
+    shutil.copy(
+        f"{checkout}/target/debug/libpiecelog_python.so", "previous/piecelog/_native.abi3.so"
+    )
+    initialize_cluster(program)
+    for name in log_nodes + storage_nodes:
+        start_node(name, program=program)
+    assert wait_until(lambda: is_healthy(program), 30), "the previous release is not healthy"
+    wait_for_client(start_client("previous-setup"), 20)
+    hot_clients = [start_client("previous-hot") for _ in range(2)]
+    quiet_client = start_client("previous-quiet")
+    time.sleep(25)
+    # These two nodes lack the last writes when they migrate.
+    for name in (rng.choice(log_nodes), rng.choice(storage_nodes)):
+        kill_node(name)
+    time.sleep(5)
+    open("stop-previous-quiet", "w").close()
+    wait_for_client(quiet_client, 30)
+    start = time.monotonic()
+    for name in list(nodes):
+        kill_node(name)
+    kill_clients(hot_clients)
+    for name in log_nodes + storage_nodes:
+        for _ in range(rng.randrange(4)):
+            start_node(name)
+            time.sleep(rng.uniform(0.02, 0.4))
+            kill_node(name)
+        start_node(name)
+    run_command("piecelog settings --seal-after 2s")
+    record_event("migration", log_nodes + storage_nodes, start)
 
 
 run_command(
@@ -396,17 +464,14 @@ run_command(
 )
 for name in log_nodes + storage_nodes + MOUNTS + ["minority"]:
     add_host(name)
-run_command(
-    "piecelog init --dir secrets --log-groups 3 --retention 2s --history-size 0 --seal-after 2s --lease-timeout 20s --replacement-timeout 10s "
-    + " ".join(map(describe_node, log_nodes + storage_nodes))
-)
-for hall in HALLS:
-    with open("secrets/client.toml") as source, open(f"secrets/{hall}.toml", "w") as output:
-        output.write(f'site = "{hall}"\n{source.read()}')
-for name in log_nodes + storage_nodes:
-    start_node(name, *["--new-cluster"] * (name == "log0"))
+if HAS_MIGRATION:
+    migrate_cluster(random.Random(SEED + 3000))
+else:
+    start_cluster()
 assert wait_until(is_healthy, 30), "the cluster did not become healthy within 30 s"
 wait_for_client(start_client("setup"), 20)
+if HAS_MIGRATION:
+    start_client("migrated")
 for name in MOUNTS:
     start_process(
         f"mount-{name}",
@@ -416,7 +481,7 @@ for name in MOUNTS:
     assert wait_until(lambda: os.path.ismount(name), 15), f"{name} is not mounted"  # noqa: B023
 for role in ("hot", "hot", "minority", "quiet", "ranks", "python", *MOUNTS, "mpi"):
     start_client(role)
-for role in ["changes", "tags"] + ["probe"] * HAS_SITES:
+for role in ["changes", "tags", "quotas"] + ["probe"] * HAS_SITES:
     start_client(role)
 run_command(" ".join(build_sync_command("sync-archive")))
 for name in SYNC_ROUTES:

@@ -81,19 +81,23 @@ def is_removal_error(call, calls):
     )
 
 
+def is_source_read(call):
+    return call["name"] and not call["is_copy"] and "method" not in call
+
+
 def check_tree(calls, report):
     history, tagged_trees = History(calls), {}
     tags = {call["name"]: call for call in calls if call["kind"] == "tag"}
     reads = [call for call in calls if call["kind"] == "read-tree" and "files" in call]
     for call in reads:
-        if call["name"] and not call["is_copy"] and call["name"] not in tagged_trees:
+        if is_source_read(call) and call["name"] not in tagged_trees:
             tagged_trees[call["name"]] = call["files"]
             is_possible = history.is_tree_possible(call["files"], tags[call["name"]])
             report.check("Trees", is_possible, "no state during the addition of the tag", call)
     for call in reads:
         report.statistics["tags read at the target of sync"] += bool(call.get("is_copy"))
         report.check(
-            "Sync" if call.get("is_copy") else "Trees",
+            "Sync" if call.get("is_copy") else "TreeCopies" if "method" in call else "Trees",
             call["files"] in map(tagged_trees.get, list_selectable_tags(call, calls)),
             "differs from the first read of the tag",
             call,
@@ -109,6 +113,9 @@ def check_tree(calls, report):
         },
     }
     for call in calls:
+        if "result" in call:
+            expected = "ESTALE" if call["mount"] else "VersionExpiredError"
+            report.check("Trees", call["result"] == expected, f"expected {expected}", call)
         if call["kind"] == "read-copy":
             report.check(
                 "Sync",
@@ -170,7 +177,7 @@ def select_old_tag(call, calls):
 
 
 def is_named_source_read(call):
-    return is_tree_read(call) and call["name"] and not call["is_copy"]
+    return is_tree_read(call) and is_source_read(call)
 
 
 PLANTED_ERRORS = [
@@ -203,10 +210,34 @@ PLANTED_ERRORS = [
             select_old_tag,
         ),
         (
+            "a removed tag is an absent file",
+            "Trees",
+            lambda call: "result" in call,
+            lambda *_: {"result": "NotFoundError"},
+        ),
+        (
+            "partial clone of a tree",
+            "TreeCopies",
+            lambda call: is_tree_read(call) and call.get("method") == "clone",
+            omit_file,
+        ),
+        (
+            "restore keeps a new file",
+            "TreeCopies",
+            lambda call: is_tree_read(call) and call.get("method") == "restore",
+            lambda call, _: {"files": call["files"] | {"new/file": []}},
+        ),
+        (
             "partial tag at the target",
             "Sync",
             lambda call: is_tree_read(call) and call.get("is_copy"),
             omit_file,
+        ),
+        (
+            "tag at the target expires early",
+            "Errors",
+            lambda call: is_tree_read(call) and call.get("is_copy") and call["role"] == "final",
+            lambda call, _: {"error": "VersionExpiredError", "end": call["start"] + 0.1},
         ),
         (
             "mixed tag at the target",

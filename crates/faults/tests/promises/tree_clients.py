@@ -1,12 +1,15 @@
 """Recording clients for directory tags and for the targets of sync. All calls are recorded under the path of the source."""
 
 import contextlib
+import errno
+import functools
 import itertools
 import os
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 from cells import CELL_SIZE, decode_cells, encode_cells
-from recorder import MOUNTS, ROLE, WORK_DIRECTORY, client, is_running, record_call
+from recorder import MOUNTS, ROLE, WORK_DIRECTORY, call_ids, client, is_running, record_call
 
 import piecelog
 
@@ -62,6 +65,22 @@ def read_tag(tree, name, is_copy=False):
         name=name,
         is_copy=is_copy,
     )
+
+
+def read_former_tag(tree, name, mount):
+    """The response has the error that the removed tag gives, unless that is the EIO of a mount."""
+
+    def get_error(_):
+        path = f"{tree}@{name}/a"
+        try:
+            os.stat(f"{WORK_DIRECTORY}/{mount}{path}") if mount else client.stat(path)
+        except piecelog.Error as error:
+            return {"result": type(error).__name__}
+        except OSError as error:
+            return {"error" if error.errno == errno.EIO else "result": errno.errorcode[error.errno]}
+        return {"result": None}
+
+    record_call("read-former-tag", tree, get_error, name=name, mount=mount)
 
 
 def add_tag(tree, name):
@@ -148,6 +167,53 @@ def run_tags(rng, tree):
                 lambda _: client.remove_directory_tag(tree, name) and None,
                 name=name,
             )
+            read_former_tag(tree, name, rng.choice([None, *MOUNTS]))
+        time.sleep(rng.uniform(0, 2))
+
+
+def run_clones(rng, tree):
+    """Clones a tag while another thread waits for the target, and then changes and restores the clone."""
+
+    def clone_tree(source, target):
+        with ThreadPoolExecutor() as pool:
+            clone = pool.submit(source.clone, target)
+            while not clone.done():
+                try:
+                    client.list(target)
+                    break
+                except piecelog.NotFoundError:
+                    time.sleep(0.002)
+            else:
+                clone.result()
+            response = read_files(target)
+            clone.result()
+            return response
+
+    def restore_tree(call_id, target):
+        client.add_directory_tag(target, "initial")
+        for path in list_files(target):
+            choice = rng.random()
+            if choice < 0.4:
+                client.open(f"{target}/{path}").append(encode_cells(call_id, 2))
+            elif choice < 0.6:
+                client.remove(f"{target}/{path}")
+            elif choice < 0.8:
+                client.rename(f"{target}/{path}", f"{target}/{rng.choice('abd')}", replace=True)
+        client.create(f"{target}/new/file")
+        client.open_tree(target, "initial").restore()
+        client.remove_directory_tag(target, "initial")
+        return read_files(target)
+
+    def copy_tree(source, target):
+        record_copy = functools.partial(
+            record_call, "read-tree", tree, name=source.name, is_copy=False
+        )
+        if "error" not in record_copy(lambda _: clone_tree(source, target), method="clone"):
+            record_copy(lambda call_id: restore_tree(call_id, target), method="restore")
+            client.remove_tree(target)
+
+    while is_running():
+        copy_tree(client.open_tree(tree, "step-*"), f"/temporary/{next(call_ids)}")
         time.sleep(rng.uniform(0, 2))
 
 

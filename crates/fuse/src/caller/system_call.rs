@@ -149,9 +149,9 @@ fn describe_splice(request: Request, descriptor: u64) -> io::Result<SystemCall> 
 /// How a read of the latest version depends on the kernel's cache.
 #[derive(Clone, Copy)]
 pub(crate) enum ReadKind {
-    /// It always sends a request.
+    /// The call always sends a request.
     Direct,
-    /// It uses the cached size or pages.
+    /// The call uses the cached size or pages.
     Cached,
     /// A `copy_file_range`, which uses the cached size even before its permission event.
     Copy { offset: u64 },
@@ -227,7 +227,7 @@ pub(crate) enum Activity {
     },
     /// The thread runs without blocking, inside or outside of system calls.
     Computation,
-    /// It is blocked elsewhere, or cannot be inspected.
+    /// The thread is blocked elsewhere, or cannot be inspected.
     Other,
 }
 

@@ -76,7 +76,7 @@ pub(crate) enum StatField {
     Flags = 9,
     UserTicks = 14,
     SystemTicks = 15,
-    /// It is 0 without the permission to trace the thread.
+    /// The address is 0 without the permission to trace the thread.
     StackAddress = 28,
 }
 

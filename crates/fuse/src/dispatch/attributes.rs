@@ -19,15 +19,28 @@ use crate::namespace::attribute_changes::{TimeChanges, is_outside_setgid_group};
 /// The kernel checks the attributes before each read of a pinned version. Only its link count changes.
 const SNAPSHOT_ATTRIBUTE_TTL: Duration = Duration::from_millis(250);
 
+/// Why the kernel needs the attributes of a node.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum AttributeUse {
+    /// A program or a permission check may use all of them.
+    Status,
+    /// An `lseek`, or a read without direct I/O, uses only the size.
+    Seek,
+    /// The response to a `setattr`, which may have fetched `latest_status`, reaches no program.
+    Change { latest_status: Option<VersionStatus> },
+}
+
 impl Dispatcher {
-    /// `latest_status` is one that the same request has fetched.
     pub(crate) async fn get_attributes(
         &self,
         thread_id: u32,
         number: INodeNo,
-        is_seek: bool,
-        latest_status: Option<VersionStatus>,
+        usage: AttributeUse,
     ) -> Result<AttrResponse> {
+        let (is_seek, latest_status) = match usage {
+            AttributeUse::Change { latest_status } => (false, latest_status),
+            _ => (usage == AttributeUse::Seek, None),
+        };
         let mut node = self.kernel.get_node(number)?;
         let update = self.kernel.cache.lookups.find_update(thread_id);
         // The permission checks of helper threads need only the mode, and must not wait for a group.
@@ -56,7 +69,7 @@ impl Dispatcher {
             Some(file) => {
                 if is_seek {
                     is_cacheable = self.locks.check_pinned_read(&file, thread_id)?;
-                } else {
+                } else if usage == AttributeUse::Status {
                     self.namespace.refresh_open_entry(number, &file).await?;
                     node = self.kernel.get_node(number)?;
                 }
@@ -77,6 +90,7 @@ impl Dispatcher {
             if is_seek && !is_snapshot {
                 self.kernel.cache.set_exact_size(key, number, status).await?;
             }
+            self.kernel.confirm_size(thread_id, number, status).await?;
         } else {
             node.entry = self.namespace.fetch_inode(number).await?;
             self.kernel.nodes.lock().get_node(number)?.record_inode(node.entry);
@@ -138,7 +152,7 @@ impl Dispatcher {
                 return Ok(AttrResponse::new(Duration::ZERO, attributes));
             }
         }
-        self.get_attributes(thread_id, number, false, latest_status).await
+        self.get_attributes(thread_id, number, AttributeUse::Change { latest_status }).await
     }
 
     async fn truncate_file(

@@ -30,6 +30,7 @@ use piecelog_proto::namespace::{self, ExpectedEntry, NamespaceChange, SpecialKin
 
 use crate::caller::helper_threads::is_own_thread;
 use crate::caller::system_call::MAX_REQUEST_BYTES;
+use crate::dispatch::attributes::AttributeUse;
 use crate::dispatch::metrics::RequestMetrics;
 use crate::dispatch::resumption::{Resumption, convert_resent_refusal, get_request_id, is_resent};
 use crate::error::{Result, convert_error};
@@ -170,7 +171,8 @@ impl AsyncFilesystem for Dispatcher {
         }
         let _caller = handle.map(|_| self.kernel.cache.lookups.register_caller(context.pid()));
         // The kernel names a handle only for `lseek`, and before a read without direct I/O.
-        self.get_attributes(context.pid(), number, handle.is_some(), None).await
+        let usage = if handle.is_some() { AttributeUse::Seek } else { AttributeUse::Status };
+        self.get_attributes(context.pid(), number, usage).await
     }
 
     async fn setattr(
@@ -494,6 +496,10 @@ impl AsyncFilesystem for Dispatcher {
         if is_direct && !open_file.is_snapshot() {
             let end = if data.is_empty() { 0 } else { offset + data.len() as u64 };
             self.files.refresh_process(&open_file, end).await;
+        } else if !open_file.is_snapshot() && data.len() < size as usize {
+            // The kernel takes a short read of pages for the end of the file.
+            let end = offset + data.len() as u64;
+            self.kernel.nodes.lock().get_node(number)?.min_sizes.lower_bounds(end);
         }
         self.metrics.read_bytes.inc_by(data.len() as u64);
         Ok(ReadResponse::new(data))
@@ -529,6 +535,7 @@ impl AsyncFilesystem for Dispatcher {
         let writer = open_file.get_writer().ok_or(Errno::EBADF)?;
         let append_end = writer.write_part(bind_file, part).await.map_err(convert_refusal)?;
         let end = offset + u64::from(length);
+        self.kernel.raise_min_size(context.pid(), number, end);
         self.files.record_write(open_file.file.key(), number, end).await;
         self.files.refresh_process(&open_file, append_end.unwrap_or(end)).await;
         self.metrics.written_bytes.inc_by(length.into());
@@ -553,6 +560,7 @@ impl AsyncFilesystem for Dispatcher {
         self.files
             .extend_file(&self.locks.bind_change(context.uid(), &open_file.file), end)
             .await?;
+        self.kernel.raise_min_size(context.pid(), number, end);
         self.files.record_write(open_file.file.key(), number, end).await;
         self.files.refresh_process(&open_file, end).await;
         Ok(())
@@ -604,6 +612,7 @@ impl AsyncFilesystem for Dispatcher {
         })?;
         if byte_count > 0 {
             let end = target_offset + byte_count;
+            self.kernel.raise_min_size(context.pid(), target_number, end);
             self.files.record_write(target.file.key(), target_number, end).await;
             self.files.refresh_process(&target, end).await;
         }

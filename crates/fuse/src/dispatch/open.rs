@@ -21,7 +21,7 @@ impl Dispatcher {
         let guard = self.kernel.get_node(number)?.open_lock.lock_owned().await;
         let mut node = self.kernel.get_node(number)?;
         let is_reused = node.is_pinned.is_some() && !node.is_open();
-        if is_reused {
+        if is_reused && node.find_fixed_version().is_none() {
             // The kernel may still cache the attributes of a closed snapshot.
             let status = self.files.fetch_status(&node).await?;
             self.kernel.nodes.lock().get_node(number)?.record_size(status.size);

@@ -243,11 +243,15 @@ impl Files {
         }
     }
 
-    /// No later open uses the pages of a closed node, and the next lookup of its path would
-    /// otherwise wait while the kernel frees them. For a small file, that is faster than a notification.
+    /// No later open uses the pages of a closed node unless its version is fixed, and the next lookup of its
+    /// path would otherwise wait while the kernel frees them. For a small file, that is faster than a
+    /// notification.
     pub(crate) fn free_page_cache(&self, number: INodeNo) {
-        let is_due = (self.kernel.get_node(number))
-            .is_ok_and(|node| !node.is_open() && node.cached_size > MAX_SMALL_FILE_BYTES);
+        let is_due = (self.kernel.get_node(number)).is_ok_and(|node| {
+            !node.is_open()
+                && node.find_fixed_version().is_none()
+                && node.cached_size > MAX_SMALL_FILE_BYTES
+        });
         if let Some(notifier) = self.kernel.notifier.get().filter(|_| is_due).cloned() {
             tokio::task::spawn_blocking(move || notifier.inval_inode(number, 0, 0));
         }

@@ -127,6 +127,24 @@ impl HeldFiles {
         }
     }
 
+    /// Releases the holds of closed files, which would keep a removed file in its quota. The wait is
+    /// short, because [`Self::renew_holds`] repeats the report.
+    pub(crate) async fn release_ended_holds(&self) {
+        let release = async {
+            let mut report = self.last_report.lock().await;
+            if self.has_ended_holds(&report) {
+                let _ = self.send_report(&mut report).await;
+            }
+        };
+        let _ = tokio::time::timeout(MAX_IDLE_DURATION, release).await;
+    }
+
+    fn has_ended_holds(&self, report: &Report) -> bool {
+        let open_counts = self.open_counts.lock();
+        self.revisions.lock().has_ended_holds
+            || report.request.files.iter().any(|key| !open_counts.contains_key(key))
+    }
+
     /// Repeats the holds before they expire, and releases those of closed files. It never returns.
     pub(crate) async fn renew_holds(&self) {
         loop {
@@ -138,16 +156,11 @@ impl HeldFiles {
             let mut report = self.last_report.lock().await;
             let is_due = report.time.is_none_or(|time| time.elapsed() >= renewal_interval);
             let files = &report.request.files;
-            let is_outdated = {
-                let open_counts = self.open_counts.lock();
-                self.revisions.lock().has_ended_holds
-                    || report.time.is_none() && report.request.revision > 0
-                    || files.iter().any(|key| !open_counts.contains_key(key))
-                    || open_counts.iter().any(|(key, (_, start_time))| {
-                        start_time.elapsed() >= DEFERRAL_DURATION
-                            && files.binary_search(key).is_err()
-                    })
-            };
+            let is_outdated = self.has_ended_holds(&report)
+                || report.time.is_none() && report.request.revision > 0
+                || self.open_counts.lock().iter().any(|(key, (_, start_time))| {
+                    start_time.elapsed() >= DEFERRAL_DURATION && files.binary_search(key).is_err()
+                });
             if (is_due && !files.is_empty()) || is_outdated {
                 // A failure has been logged, and the next iteration repeats the request.
                 let _ = self.send_report(&mut report).await;

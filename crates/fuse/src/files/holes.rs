@@ -24,7 +24,7 @@ impl OpenFile {
             _ => (snapshot.find_hole(offset).await, size),
         };
         match result {
-            // It is always right to count a hole as data.
+            // POSIX allows a hole to count as data.
             Err(error) if error.kind == ErrorKind::VersionExpired => Ok(fallback),
             Ok(position) if whence == Whence::Data && position == size => Err(Errno::ENXIO),
             result => result.map_err(convert_error),

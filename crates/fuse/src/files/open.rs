@@ -1,7 +1,8 @@
 //! Opens a node, and decides whether it reads a pinned or the latest version.
 //!
-//! A node is opened again only through `/proc/PID/fd` or a bind mount of its file. Concurrent opens
-//! share its size and pages, so one that would need another version fails with `ESTALE`.
+//! Unless its version is fixed, a node is opened again only through `/proc/PID/fd` or a bind mount of its
+//! file. Concurrent opens share its size and pages, so one that would need another version fails with
+//! `ESTALE`.
 
 use std::sync::{Arc, OnceLock};
 
@@ -112,12 +113,18 @@ impl Files {
         let (file, access) = if is_snapshot {
             let (file, selector) =
                 (self.client.attach_file(key, 0), node.selector.clone().unwrap_or_default());
-            let reported = node.reported_status.filter(|_| first_open.is_none());
+            let has_fixed_version = node.find_fixed_version().is_some();
+            let reported =
+                node.reported_status.filter(|_| first_open.is_none() || has_fixed_version);
             if !is_deferred && reported.is_some() && node.tagged.is_none() {
                 // The file may have been deleted before its hold, and the open may need no pin.
                 file.stat().await.map_err(convert_error)?;
             }
-            let version = match PinnedVersion::open(&file, &selector, reported).await {
+            let version = match first_open.as_ref().map(|file| &file.access) {
+                Some(Access::Snapshot(first)) if has_fixed_version => Ok(first.share_version()),
+                _ => PinnedVersion::open(&file, &selector, reported).await,
+            };
+            let version = match version {
                 // The directory tag has ended since the lookup, or a recovery has lost the version.
                 Err(Errno::ENOENT) if node.tagged.is_some() => return Err(Errno::ESTALE),
                 version => version?,
@@ -179,7 +186,11 @@ impl Files {
         // Direct I/O also makes the kernel refuse shared mappings. Writing back their whole pages
         // would overwrite the bytes of other writers.
         let direct_flags = FopenFlags::FOPEN_DIRECT_IO | FopenFlags::FOPEN_PARALLEL_DIRECT_WRITES;
-        let open_flags = if is_snapshot { FopenFlags::empty() } else { direct_flags };
+        let open_flags = match node.find_fixed_version() {
+            Some(_) => FopenFlags::FOPEN_KEEP_CACHE,
+            None if is_snapshot => FopenFlags::empty(),
+            None => direct_flags,
+        };
         self.opens.insert_at(handle, file);
         Ok(NewOpen { files: self, handle, flags: open_flags })
     }

@@ -1,6 +1,7 @@
 //! The version that a read-only descriptor reads. Only a lock can advance it.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use piecelog_client::{ByteRange, Environment, File, Snapshot, VersionSelector};
@@ -12,6 +13,9 @@ use crate::files::prefetch::{MAX_SMALL_FILE_BYTES, Prefetcher};
 use crate::files::shared_reads::{find_content, read_shared_range};
 use crate::files::status::describe_snapshot;
 use crate::kernel_cache::attributes::VersionStatus;
+
+/// An open waits this long for the content of a small file, which spares it the commit of a pin.
+const SMALL_FETCH_TIMEOUT: Duration = Duration::from_millis(20);
 
 pub(crate) struct PinnedVersion {
     pub(crate) state: Mutex<State>,
@@ -50,9 +54,22 @@ impl PinnedVersion {
         selector: &VersionSelector,
         reported: Option<VersionStatus>,
     ) -> Result<Self> {
-        if let Some(status) = reported
-            && let Some(content) = find_content(file.key(), status.version, status.size)
-        {
+        let find_cached = || {
+            let status = reported?;
+            Some((status, find_content(file.key(), status.version, status.size)?))
+        };
+        let is_missing =
+            |status: &VersionStatus| status.size <= MAX_SMALL_FILE_BYTES && find_cached().is_none();
+        let mut fetch = reported.filter(is_missing).map(|status| {
+            let snapshot = file.attach_snapshot(status.version, status.size);
+            Environment::from_current_runtime().spawn(async move {
+                let _ = read_shared_range(&snapshot, ByteRange::new(0, status.size)).await;
+            })
+        });
+        if let Some(fetch) = &mut fetch {
+            let _ = tokio::time::timeout(SMALL_FETCH_TIMEOUT, fetch).await;
+        }
+        if let Some((status, content)) = find_cached() {
             // Only the successor of a killed mount needs the pin.
             let snapshot = file.attach_snapshot(status.version, status.size);
             let prefetcher = Prefetcher::new(snapshot.clone(), Some(content));
@@ -62,13 +79,6 @@ impl PinnedVersion {
             });
             return Ok(Self::from_prefetcher(prefetcher, status, Some(pin)));
         }
-        // The first read of a small file then finds its data, which has arrived during the pin.
-        let fetch = reported.filter(|status| status.size <= MAX_SMALL_FILE_BYTES).map(|status| {
-            let snapshot = file.attach_snapshot(status.version, status.size);
-            Environment::from_current_runtime().spawn(async move {
-                let _ = read_shared_range(&snapshot, ByteRange::new(0, status.size)).await;
-            })
-        });
         let mut snapshot = file.pin(selector.clone()).await.map_err(convert_error)?;
         if let Some(status) = reported.filter(|status| status.size != snapshot.size()) {
             snapshot =
@@ -80,6 +90,13 @@ impl PinnedVersion {
             }
             None => Self::new(snapshot, selector).await,
         }
+    }
+
+    /// Returns the version for another open of its node. `self` must outlive the result, because it may
+    /// have the deferred pin.
+    pub(crate) fn share_version(&self) -> Self {
+        let state = self.state.lock();
+        Self::from_prefetcher(state.prefetcher.share_version(), state.status, None)
     }
 
     fn from_prefetcher(prefetcher: Prefetcher, status: VersionStatus, _task: Option<Task>) -> Self {

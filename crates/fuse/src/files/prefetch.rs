@@ -55,6 +55,11 @@ impl Prefetcher {
         Self { snapshot, content, state: Arc::default() }
     }
 
+    /// Returns a prefetcher for another reader, which shares the pin and the content.
+    pub(crate) fn share_version(&self) -> Self {
+        Self::new(self.snapshot.clone(), self.content.clone())
+    }
+
     pub(crate) fn has_content(&self) -> bool {
         self.content.is_some()
     }

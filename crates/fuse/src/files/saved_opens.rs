@@ -118,7 +118,7 @@ impl Files {
         requests
     }
 
-    /// It ends the leases of the predecessor, so it must follow the pins and locks that replace theirs.
+    /// Ends the leases of the predecessor, and so must follow the pins and locks that replace theirs.
     pub(crate) async fn restore_writes(&self) {
         for open_file in self.opens.list_items(|_| true) {
             if let Some(writer) = open_file.get_writer() {

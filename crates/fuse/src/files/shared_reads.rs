@@ -1,7 +1,8 @@
 //! Lets the readers of one version share what any of them has fetched.
 //!
-//! The kernel has a page cache for each open, because a lookup does not tell which version its open
-//! will need. A version never changes, so this cache needs no invalidation.
+//! The kernel has a page cache for each open, unless the name has a fixed version, because a lookup does
+//! not tell which version its open will need.
+//! A version never changes, so this cache needs no invalidation.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;

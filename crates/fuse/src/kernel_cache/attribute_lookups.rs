@@ -33,7 +33,7 @@ pub(crate) struct AttributeLookups {
     root: Mutex<Weak<MountRoot>>,
     /// The response that each thread of this process is waiting for.
     pending_updates: Mutex<FxHashMap<u32, Update>>,
-    /// Those of `pending_updates` that use a caller's descriptor.
+    /// The threads in `pending_updates` that use a caller's descriptor.
     descriptor_thread_ids: Mutex<FxHashSet<u32>>,
     /// The threads that wait in a seek or a lock call. The descriptors of any other thread can be
     /// unreadable until its `execve` has closed a file, which may wait for the update.
@@ -179,6 +179,7 @@ impl KernelState {
         // The kernel drops the pages if the time differs.
         let mtime = SystemTime::UNIX_EPOCH + status.compute_unique_time();
         let size = size.unwrap_or(status.size);
+        self.nodes.lock().get_node(number).map_err(|_| Errno::EBADF)?.min_sizes.lower_bounds(size);
         Ok(FileAttr { ino: number, size, mtime, nlink: 1, ..build_attributes(&node, status) })
     }
 }

@@ -22,7 +22,7 @@ pub(crate) const MAX_EVENT_DESCRIPTOR: RawFd = 32_768;
 /// Exceeds the number of events that all listeners of a mount receive in one `read` each.
 const MAX_UNCHECKED_EVENT_COUNT: RawFd = 4096;
 
-/// They stay open until the process exits, and its children inherit them.
+/// The descriptors stay open until the process exits, and its children inherit them.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct GuardDescriptors {
     /// An inotify instance. See [`watch_unmount`].

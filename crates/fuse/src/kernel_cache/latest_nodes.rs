@@ -7,7 +7,7 @@
 //! writes of others.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use fuser::{FileHandle, INodeNo};
 use futures::StreamExt;
@@ -24,8 +24,6 @@ use crate::kernel_cache::attributes::VersionStatus;
 
 /// The least time between two requests of a watch, which bounds the load on a busy file's log group.
 const WATCH_INTERVAL: Duration = Duration::from_millis(250);
-/// The longest expected time between a copy's use of the kernel's size and the check of its event.
-const MAX_EVENT_DELAY: Duration = Duration::from_secs(1);
 
 pub(crate) struct KernelCache {
     pub(crate) lookups: Arc<AttributeLookups>,
@@ -50,8 +48,6 @@ struct CachedNode {
     has_pages: bool,
     /// Whether the kernel has yet to receive `status`.
     is_updating: bool,
-    /// When the watch last raised the size, unless a caller has asked for the attributes since.
-    growth_time: Option<Instant>,
 }
 
 impl KernelCache {
@@ -148,21 +144,29 @@ impl KernelCache {
         let update_node = |other, node: &mut CachedNode| {
             let is_outdated =
                 (other == number || node.is_open_in(process_id)) && node.merge(status);
-            if other == number || node.is_open_in(process_id) {
-                node.growth_time = None;
-            }
             if other == number && node.status.version == status.version {
                 node.status.size = status.size;
             }
             is_outdated
         };
-        cached.update_kernel(update_node).await;
+        let _ = cached.update_kernel(update_node).await;
     }
 
-    /// Returns whether the watch may have raised the kernel's size after a pending call has used it.
-    pub(crate) fn has_just_grown(&self, key: FileKey, number: INodeNo) -> bool {
-        let get_time = |cached: Arc<CachedFile>| cached.nodes.lock().get(&number)?.growth_time;
-        self.find_file(key).and_then(get_time).is_some_and(|time| time.elapsed() < MAX_EVENT_DELAY)
+    /// Returns once the kernel has the size of `status`, or that of a later version.
+    pub(crate) async fn raise_size(
+        &self,
+        key: FileKey,
+        number: INodeNo,
+        status: VersionStatus,
+    ) -> Result<()> {
+        let Some(cached) = self.find_file(key) else { return Ok(()) };
+        let update_node = |other, node: &mut CachedNode| {
+            if other == number {
+                node.merge(status);
+            }
+            other == number
+        };
+        cached.update_kernel(update_node).await
     }
 
     /// Sets the size for a call such as `lseek`. A response cannot, because the kernel ignores it
@@ -191,7 +195,7 @@ impl KernelCache {
             && cached.nodes.lock().iter().any(|(&number, node)| is_selected(number, node))
             && let Ok(status) = cached.file.stat().await.map(VersionStatus::from)
         {
-            cached
+            let _ = cached
                 .update_kernel(|number, node| is_selected(number, node) && node.merge(status))
                 .await;
         }
@@ -215,32 +219,29 @@ impl CachedFile {
             tokio::time::sleep(WATCH_INTERVAL).await;
             let mut versions = self.file.watch(VersionSelector::Latest, version.next());
             if let Some(Ok(reached)) = versions.next().await {
-                let update_node = |_, node: &mut CachedNode| {
-                    let old_size = node.status.size;
-                    let is_outdated = node.merge(reached.status.into());
-                    if node.status.size > old_size {
-                        node.growth_time = Some(Instant::now());
-                    }
-                    is_outdated
-                };
-                self.update_kernel(update_node).await;
+                let _ = self.update_kernel(|_, node| node.merge(reached.status.into())).await;
                 version = reached.version;
             }
         }
     }
 
     /// Sends the kernel the status of each node for which `update_node` returns true.
-    async fn update_kernel(&self, update_node: impl Fn(INodeNo, &mut CachedNode) -> bool) {
+    async fn update_kernel(
+        &self,
+        update_node: impl Fn(INodeNo, &mut CachedNode) -> bool,
+    ) -> Result<()> {
         let _guard = self.update_lock.lock().await;
         let find_update = |(&number, node): (&INodeNo, &mut CachedNode)| {
             node.is_updating = update_node(number, node);
             node.is_updating.then_some((number, node.status))
         };
         let updates: Vec<_> = self.nodes.lock().iter_mut().filter_map(find_update).collect();
-        if !updates.is_empty() {
-            let _ = self.lookups.send_attributes(updates).await;
-            self.nodes.lock().values_mut().for_each(|node| node.is_updating = false);
+        if updates.is_empty() {
+            return Ok(());
         }
+        let result = self.lookups.send_attributes(updates).await;
+        self.nodes.lock().values_mut().for_each(|node| node.is_updating = false);
+        result
     }
 }
 

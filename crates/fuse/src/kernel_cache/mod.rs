@@ -6,6 +6,7 @@ pub(crate) mod event_marks;
 pub(crate) mod guard_descriptors;
 pub(crate) mod inode_numbers;
 pub(crate) mod latest_nodes;
+pub(crate) mod min_sizes;
 pub(crate) mod mount_root;
 pub(crate) mod nodes;
 pub(crate) mod read_guard;

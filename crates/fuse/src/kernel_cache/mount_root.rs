@@ -15,7 +15,7 @@ use rustix::mount::{OpenTreeFlags, open_tree};
 
 use crate::caller::cached_status::find_device;
 
-/// It is not UTF-8, so no file has it.
+/// The name is not UTF-8, so no file has it.
 const RESERVED_NAME: &[u8] = b"\xff";
 
 /// A helper thread lacks the descriptor, so it may use the path but must not drop this value.

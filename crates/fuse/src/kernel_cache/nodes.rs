@@ -1,15 +1,18 @@
-//! The nodes by which the kernel refers to files and shared_nodes.
+//! The nodes by which the kernel refers to files and directories.
 //!
 //! The kernel keeps one page cache, one size and one write lock per node. Every lookup of a file
 //! therefore creates a new node, so that each open has its own: readers of different versions never
 //! share a page, and writers never wait for each other. `inode_numbers` assigns `st_ino`.
+//!
+//! The exception is a name with a fixed version, whose readers share one node and so one page cache.
 
 use std::any::Any;
 use std::sync::{Arc, Weak};
 
 use fuser::{Errno, INodeNo};
 use piecelog_client::{
-    EntryKey, EntryKind, FileKey, FileStatus, Inode, InodeId, TaggedEntry, TreeKey, VersionSelector,
+    EntryKey, EntryKind, FileKey, FileStatus, Inode, InodeId, TaggedEntry, TreeKey, Version,
+    VersionSelector,
 };
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
@@ -17,6 +20,7 @@ use serde::{Deserialize, Serialize};
 use crate::error::Result;
 use crate::kernel_cache::attributes::VersionStatus;
 use crate::kernel_cache::inode_numbers::get_other_number;
+use crate::kernel_cache::min_sizes::MinSizes;
 use crate::saved_state::{SavedState, StateKey};
 
 /// What this layer needs of an open file.
@@ -54,9 +58,8 @@ pub(crate) struct Node {
     /// Held while the node is opened or its pinned version advances.
     #[serde(skip)]
     pub(crate) open_lock: Arc<tokio::sync::Mutex<()>>,
-    /// For each thread whose call `read_guard` may restart, the kernel's least size since its last event.
     #[serde(skip)]
-    pub(crate) min_sizes: FxHashMap<u32, u64>,
+    pub(crate) min_sizes: MinSizes,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -83,7 +86,7 @@ impl Node {
             has_marks: false,
             creating_thread_id: None,
             open_lock: Arc::default(),
-            min_sizes: FxHashMap::default(),
+            min_sizes: MinSizes::default(),
         }
     }
 
@@ -94,6 +97,23 @@ impl Node {
     /// Returns the attributes of a file of a directory tag.
     pub(crate) fn find_tagged_status(&self) -> Option<VersionStatus> {
         Some(FileStatus::from(self.tagged.as_ref()?.entry.content?).into())
+    }
+
+    /// Returns the version of a file `NAME@NUMBER` or of a directory tag, which no open or lock changes.
+    pub(crate) fn find_fixed_version(&self) -> Option<Version> {
+        match (self.entry.kind, &self.selector) {
+            (EntryKind::File(_), Some(VersionSelector::Number(version))) => Some(*version),
+            _ => None,
+        }
+    }
+
+    /// Returns whether `other` has the same fixed version and the same attributes.
+    fn is_equivalent_to(&self, other: &Self) -> bool {
+        let describe_node = |node: &Self| {
+            let tagged_inode = node.tagged.as_ref().map(|tagged| tagged.entry.inode);
+            (node.find_fixed_version(), tagged_inode.ok_or(node.entry))
+        };
+        describe_node(self) == describe_node(other)
     }
 
     pub(crate) fn find_first_open(&self) -> Option<Arc<dyn NodeOpen>> {
@@ -113,6 +133,9 @@ impl Node {
 
     /// Takes over what an open has recorded in `copy`, a clone of this node.
     pub(crate) fn record_open(&mut self, copy: Self) {
+        if self.is_pinned.is_none() {
+            self.min_sizes = MinSizes::new(self.cached_size);
+        }
         (self.first_open, self.is_pinned) = (copy.first_open, copy.is_pinned);
         self.has_been_pinned = copy.has_been_pinned;
     }
@@ -120,7 +143,7 @@ impl Node {
     /// Must precede each response that can lower the kernel's size to `size`.
     pub(crate) fn record_size(&mut self, size: u64) {
         self.cached_size = size;
-        self.min_sizes.values_mut().for_each(|min_size| *min_size = size.min(*min_size));
+        self.min_sizes.lower_bounds(size);
     }
 
     pub(crate) fn get_file_key(&self) -> Result<FileKey> {
@@ -180,6 +203,9 @@ impl NodeTable {
             // The kernel finds a socket by the `ino` of its last response, which is the node in an entry.
             number = get_other_number(node.entry.id);
         }
+        if let Some(shared_number) = self.find_shared_number(&node) {
+            number = shared_number;
+        }
         if node.entry.get_file().is_none() {
             number = *self.shared_nodes.entry(node.entry.id).or_insert_with(|| {
                 self.saved.save_value(StateKey::Directory { number: number.0 }, &node);
@@ -193,6 +219,18 @@ impl NodeTable {
         known.record_inode(inode);
         *lookup_count += 1;
         number
+    }
+
+    /// Returns the number that all readers of the fixed version of `node` share. That is its `st_ino`,
+    /// because a lookup overwrites the `st_ino` that the kernel has cached for other readers.
+    fn find_shared_number(&self, node: &Node) -> Option<INodeNo> {
+        let number = node.compute_inode_number(node.find_fixed_version()?);
+        let is_usable = match self.nodes.get(&number) {
+            Some((known, _)) => known.is_equivalent_to(node),
+            // The kernel may still have that node of a killed mount, with an unknown number of lookups.
+            None => self.saved.get_generation() == 0,
+        };
+        is_usable.then_some(number)
     }
 
     pub(crate) fn repeat_lookup(&mut self, number: INodeNo) -> Result<()> {

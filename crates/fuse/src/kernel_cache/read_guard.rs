@@ -25,7 +25,6 @@ use crate::caller::cached_status::read_cached_status;
 use crate::caller::helper_threads::start_helper_thread_with;
 use crate::caller::stop::restart_call;
 use crate::caller::system_call::{ReadKind, classify_read};
-use crate::caller::thread_status::has_exited;
 use crate::error::Result;
 use crate::kernel_cache::KernelState;
 use crate::kernel_cache::event_marks::MarkRemoval;
@@ -179,9 +178,13 @@ impl Listener {
             });
             let events: Vec<_> = events.into_iter().zip(take_nodes()).collect();
             // A response would wake the other callers, whose arguments are then unreadable.
-            let kinds = runtime.block_on(join_all(events.iter().map(|(event, number)| {
-                classify_read(self.kernel.identify_caller(event.pid() as u32, *number))
-            })));
+            let classify_event = async |(event, number): &(FanotifyEvent, INodeNo)| {
+                if self.kernel.get_node(*number).is_ok_and(|node| node.is_pinned == Some(true)) {
+                    return Ok(ReadKind::Direct);
+                }
+                classify_read(self.kernel.identify_caller(event.pid() as u32, *number)).await
+            };
+            let kinds = runtime.block_on(join_all(events.iter().map(classify_event)));
             for ((event, number), kind) in events.into_iter().zip(kinds) {
                 PendingRead { listener: self.clone(), event, number }.check_call(kind);
             }
@@ -204,7 +207,6 @@ impl PendingRead {
         // A failure costs only time.
         let _ = self.move_later_events(is_pinned);
         let kind = match kind {
-            _ if is_pinned => ReadKind::Direct,
             Ok(kind) => kind,
             Err(error) if options.accept_unknown_call(thread_id, &error).is_err() => return,
             // The caller is in another system call, so the read comes from io_uring.
@@ -226,27 +228,27 @@ impl PendingRead {
 
     fn allow_after_update(&self, thread_id: u32, kind: ReadKind) -> io::Result<()> {
         let cached_size = read_cached_status(self.get_file(), Path::new(""))?.stx_size;
-        let has_just_grown = self
-            .update_node(|node| node.entry.get_file())
-            .is_some_and(|key| self.listener.kernel.cache.has_just_grown(key, self.number));
-        // The entry outlasts the call, which has several events before Linux 6.8.
-        let min_size = self.update_node(|node| {
-            if node.min_sizes.len() == node.min_sizes.capacity() {
-                node.min_sizes.retain(|&other_id, _| !has_exited(other_id));
-            }
-            node.min_sizes.insert(thread_id, u64::MAX)
-        });
-        // The mount updates the size and the pages before it answers a seek.
-        let size = seek(self.get_file(), SeekFrom::End(0));
+        let set_bound = |size| self.update_node(|node| node.min_sizes.set_bound(thread_id, size));
+        let min_size =
+            self.update_node(|node| node.min_sizes.get_bound(thread_id)).min(cached_size);
+        // The bound outlasts the call, which has several events before Linux 6.8.
+        set_bound(u64::MAX);
+        // The mount updates the size and the pages before it answers a seek, which lowers the bound.
+        let size = seek(self.get_file(), SeekFrom::End(0)).inspect_err(|_| set_bound(0))?;
         // The kernel clamped a copy before the event, and only a restart tells to which size.
-        if let ReadKind::Copy { offset } = kind
-            && size.is_ok_and(|size| offset < size)
-            && offset >= cached_size.min(min_size.unwrap_or(0))
-        {
-            return restart_call(thread_id, || self.send_response(Response::FAN_DENY));
-        }
-        if (size? > cached_size || has_just_grown) && matches!(kind, ReadKind::Unknown) {
-            return Err(io::Error::other("the file has grown, and the call may be a copy"));
+        match kind {
+            ReadKind::Copy { offset } if (min_size..size).contains(&offset) => {
+                return restart_call(thread_id, || self.send_response(Response::FAN_DENY));
+            }
+            ReadKind::Unknown
+                if min_size < size && !self.listener.kernel.options.allow_cached_size =>
+            {
+                return Err(io::Error::other(
+                    "the call may be a copy, and the file has grown since the thread's last call; give \
+                     the mount CAP_SYS_PTRACE, or pass --allow-cached-size",
+                ));
+            }
+            _ => {}
         }
         self.allow_call();
         Ok(())

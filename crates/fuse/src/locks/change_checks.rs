@@ -24,9 +24,6 @@ impl Locks {
             return Ok(RequiredLocks::default());
         }
         let mut keys = Vec::from_iter(self.find_file(removed).await?);
-        if let Some(&key) = keys.first().filter(|&&key| self.table.has_holders(key)) {
-            self.add_removal_marker(key).await?;
-        }
         if let Some(entry) = moved {
             keys.extend(self.find_file(entry).await?);
         }

@@ -2,7 +2,6 @@
 
 pub(crate) mod change_checks;
 pub(crate) mod pin_advance;
-pub(crate) mod removal_markers;
 pub(crate) mod requests;
 pub(crate) mod snapshot_fcntl;
 pub(crate) mod snapshot_flock;

@@ -126,26 +126,27 @@ impl Locks {
         }
         if self.kernel.options.allow_split_calls {
             // After a failure, the lock is held and a truncation may be refused.
-            let _ = self.raise_cached_sizes(open_file.file.key()).await;
+            let _ = self.raise_cached_sizes(context.pid(), key).await;
         }
         Ok(())
     }
 
     /// Updates the kernel's size of each writable open of the file `key`. A holder of a lock commonly
     /// empties what its predecessor has written, which would otherwise equal the rollback of a failed write.
-    async fn raise_cached_sizes(&self, key: FileKey) -> Result<()> {
+    async fn raise_cached_sizes(&self, thread_id: u32, key: FileKey) -> Result<()> {
         self.kernel.cache.publish_writes(key, INodeNo::ROOT).await;
         let opens =
             self.files.opens.list_items(|other| other.file.key() == key && !other.is_snapshot());
-        let mut numbers =
-            Vec::from_iter(opens.iter().filter_map(|other| other.number.get().copied()));
-        numbers.retain(|&number| self.kernel.cache.find_size(key, number).is_none());
+        let numbers = Vec::from_iter(opens.iter().filter_map(|other| other.number.get().copied()));
         if numbers.is_empty() {
             return Ok(());
         }
         let status = self.client.stat_key(key).await.map_err(convert_error)?;
         for number in numbers {
-            if self.kernel.get_node(number).is_ok_and(|node| node.cached_size < status.size) {
+            if self.kernel.cache.find_size(key, number).is_some() {
+                self.kernel.confirm_size(thread_id, number, status.into()).await?;
+            } else if self.kernel.get_node(number).is_ok_and(|node| node.cached_size < status.size)
+            {
                 self.kernel.nodes.lock().get_node(number)?.record_size(status.size);
                 self.kernel.cache.set_exact_size(key, number, status.into()).await?;
             }

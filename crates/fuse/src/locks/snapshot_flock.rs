@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 use fuser::asynchronous::RequestContext;
 use fuser::{Errno, INodeNo};
 use futures::future::try_join_all;
+use piecelog_client::ByteRange;
 use piecelog_proto::log::locks::LockMode;
 
 use crate::error::{Result, convert_error};
@@ -122,11 +123,17 @@ impl Locks {
 
 /// The superblock of an HDF5 file is at offset 0, or at a power of two from 512.
 async fn is_hdf5_file(pinned: &PinnedVersion) -> Result<bool> {
-    let snapshot = pinned.get_snapshot();
+    let prefetcher = pinned.state.lock().prefetcher.clone();
+    let (snapshot, length) = (&prefetcher.snapshot, HDF5_SIGNATURE.len() as u64);
+    let read_signature = async |offset| {
+        // The pin of a cached version is deferred, so that version may have expired.
+        match prefetcher.find_cached_range(ByteRange::new(offset, offset + length)) {
+            Some(data) => Ok(data),
+            None => snapshot.read(offset, length).await,
+        }
+    };
     let offsets = [0].into_iter().chain((9..u64::BITS).map(|exponent| 1 << exponent));
-    let reads = offsets
-        .take_while(|&offset| offset < snapshot.size())
-        .map(|offset| snapshot.read(offset, HDF5_SIGNATURE.len() as u64));
+    let reads = offsets.take_while(|&offset| offset < snapshot.size()).map(&read_signature);
     let mut reads = Vec::from_iter(reads).into_iter();
     if let Some(first_read) = reads.next()
         && first_read.await.map_err(convert_error)? == HDF5_SIGNATURE

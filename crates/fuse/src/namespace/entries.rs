@@ -197,6 +197,7 @@ impl Namespace {
         ChildEntry { key, location }: ChildEntry,
         expected: ExpectedEntry,
     ) -> Result<()> {
+        self.files.held_files.release_ended_holds().await;
         let locks = self.locks.prepare_name_change(user_id, None, &key).await?;
         let preconditions = vec![Precondition { location: location.clone(), expected }];
         let change = NamespaceChange::Remove { location };

@@ -1,18 +1,12 @@
 //! Fetches the attributes that the root group stores, through the name cache.
 
-use std::time::Duration;
-
 use fuser::{Errno, INodeNo};
 use piecelog_client::{EntryKey, Inode};
-use tokio::time::sleep;
 
 use crate::error::{Result, convert_error};
 use crate::files::handles::OpenFile;
 use crate::kernel_cache::nodes::Node;
 use crate::namespace::Namespace;
-
-/// After this time without the root group, `fstat` shows the last known entry of its file.
-const OPEN_ENTRY_TIMEOUT: Duration = Duration::from_secs(1);
 
 impl Namespace {
     pub(crate) async fn look_up(&self, key: &EntryKey) -> Result<Inode> {
@@ -47,27 +41,14 @@ impl Namespace {
         number: INodeNo,
         open_file: &OpenFile,
     ) -> Result<()> {
-        let refresh_entry = async {
-            let mut inode = self.fetch_inode(number).await?;
-            let mut nodes = self.kernel.nodes.lock();
-            let node = nodes.get_node(number)?;
-            if open_file.is_snapshot() {
-                (inode.modified, inode.changed_unix_ms) =
-                    (node.entry.modified, node.entry.changed_unix_ms);
-            }
-            node.record_inode(inode);
-            Ok(())
-        };
-        let accept_last_entry = async {
-            sleep(OPEN_ENTRY_TIMEOUT).await;
-            let key = open_file.file.key();
-            !self.locks.table.has_holders(key)
-                || self.locks.has_removal_marker(key).await == Ok(false)
-        };
-        tokio::select! {
-            biased;
-            result = refresh_entry => result,
-            true = accept_last_entry => Ok(()),
+        let mut inode = self.fetch_inode(number).await?;
+        let mut nodes = self.kernel.nodes.lock();
+        let node = nodes.get_node(number)?;
+        if open_file.is_snapshot() {
+            (inode.modified, inode.changed_unix_ms) =
+                (node.entry.modified, node.entry.changed_unix_ms);
         }
+        node.record_inode(inode);
+        Ok(())
     }
 }

@@ -22,20 +22,21 @@ use crate::namespace::Namespace;
 use crate::namespace::entries::ChildEntry;
 use crate::namespace::listings::Listing;
 
-/// It exceeds the ID of every live inode, and stays below the prefixes of `st_ino`.
+/// The prefix exceeds the ID of every live inode, and stays below the prefixes of `st_ino`.
 const TAGGED_ID_PREFIX: u64 = 1 << 61;
 
 impl Namespace {
     /// Resolves `DIRECTORY@SELECTOR`, which is the name of no entry.
     pub(crate) async fn look_up_tree(&self, child: ChildEntry) -> Result<EntryResponse> {
         let (name, _) = child.key.name.rsplit_once('@').unwrap_or_default();
-        if !name.is_empty() {
-            // The name cache answers for most names that select no tree.
-            self.look_up(&EntryKey::new(child.key.directory, name)).await?;
-        }
         let location = Location { links: LinkPolicy::FollowParents, ..child.location };
         let tree = match self.client.look_up_tagged(location, TreeSelection::InPath).await {
             Err(error) if error.kind == ErrorKind::InvalidArgument => None,
+            // A name that is hidden from the token counts as absent.
+            Err(error) if error.kind == ErrorKind::PermissionDenied && !name.is_empty() => {
+                self.look_up(&EntryKey::new(child.key.directory, name)).await?;
+                return Err(convert_error(error));
+            }
             result => result.map_err(convert_error)?,
         };
         let tree = tree.ok_or(Errno::ENOENT)?;

@@ -12,6 +12,8 @@ use std::time::{Duration, Instant};
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
+use crate::caller::helper_threads::is_own_thread;
+
 /// The number of threads that copy requests from the kernel.
 pub(crate) const SESSION_THREAD_COUNT: usize = 8;
 /// The most CPU time that polling adds to one request.
@@ -51,7 +53,10 @@ impl RequestPoller {
         let mut series = self.series.lock();
         // `release` and `forget` have the ID 0, but so have all callers outside the PID namespace.
         series.anonymous_count = if thread_id == 0 { series.anonymous_count + 1 } else { 0 };
-        if ![0, series.thread_id].contains(&thread_id) || series.anonymous_count > 2 {
+        // A helper thread, such as the listener of `read_guard`, mostly works for the waiting caller.
+        if ![0, series.thread_id].contains(&thread_id) && !is_own_thread(thread_id)
+            || series.anonymous_count > 2
+        {
             self.begin_series(&mut series, thread_id);
         }
         series.request_count += 1;
@@ -112,6 +117,15 @@ mod tests {
         });
         let series = poller.series.lock();
         assert!(series.number > 1 && series.parked_count == 0);
+    }
+
+    #[test]
+    fn helper_thread_continues_a_series() {
+        let poller = RequestPoller::default();
+        for thread_id in [7, std::process::id(), 7] {
+            poller.wait_for_turn(thread_id);
+        }
+        assert_eq!(poller.series.lock().request_count, 3);
     }
 
     #[test]

@@ -23,6 +23,7 @@ impl File {
         commit: &Commit,
         context: &mut Context,
     ) -> Result<Option<CommitResult>> {
+        self.require_writable()?;
         self.check_fence(commit.fence_count)?;
         let (lease, version) = (commit.header.lease.id, self.versions.get_next());
         let previous_size = self.versions.get_latest_info().size;

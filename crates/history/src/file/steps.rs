@@ -93,7 +93,7 @@ impl File {
             Change::Append { record } => (ChangeKind::Append, record, previous_size, 0, None),
             Change::Replace { record, size } => (ChangeKind::Replace, record, 0, *size, None),
             Change::Truncate { .. } | Change::Restore { .. } => {
-                // It is pending only if it reuses the sequence of a waiting lock or rank.
+                // Such a commit is pending only if it reuses the sequence of a waiting lock or rank.
                 return Err(format_error!(InvalidArgument, "a commit in steps needs a record"));
             }
         };
@@ -128,6 +128,7 @@ impl File {
         action: StepAction,
         context: &mut Context,
     ) -> Result<Output> {
+        self.require_writable()?;
         match action {
             StepAction::Stage { is_first, part } => {
                 let part = PlacedRecord::new(&part, request.0, 0, context)?;

@@ -24,7 +24,7 @@ pub(super) struct DeferredResult {
     result: StoredResult,
     requests: OrdMap<u32, SequenceKey>,
     next_rank: u32,
-    /// These have the result, and may have joined another attempt with `name` since.
+    /// The leases that have the result. They may have joined another attempt with `name` since.
     updated_leases: BTreeSet<LeaseId>,
 }
 

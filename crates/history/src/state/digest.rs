@@ -27,6 +27,9 @@ impl LogState {
         digest.add_record("group", counters);
         let revisions = context.revisions;
         digest.add_record("revisions", (revisions.tag_revision, revisions.rename_revision));
+        if !self.is_reconciled() {
+            digest.add_record("reconciliation", ());
+        }
         for (id, account) in &context.accounts.by_directory {
             digest.add_record("account", (id, account.used_bytes, account.allowance_bytes));
         }
@@ -49,7 +52,7 @@ fn add_file(digest: &mut SetDigest, id: FileId, file: &File) {
     let versions = (status.oldest_contiguous_version, status.version);
     digest.add_record("file", (id, file.is_deleted, versions, status.fence_count));
     if file.trash_revision > 0 {
-        digest.add_record("trash", (id, file.is_trashed, file.trash_revision));
+        digest.add_record("trash", (id, file.is_trashed, file.trash_access, file.trash_revision));
     }
     let infos = &file.versions.infos;
     for (index, info) in infos.get_indexes().zip(infos.iter_from(0)) {

@@ -36,6 +36,9 @@ impl LogState {
 
     /// Returns how long after the last `AdvanceClock` the next has work, if any is scheduled.
     pub fn get_maintenance_delay(&self) -> Option<Duration> {
+        if !self.is_reconciled() {
+            return None;
+        }
         let now_ms = self.context.clock.now_ms;
         let timer_delay = self.timers.get_min().map(|timer| timer.0.saturating_sub(now_ms));
         let is_tracking = self.context.totals.block_count > 0
@@ -54,6 +57,11 @@ impl LogState {
         let now_ms = previous.now_ms.max(clock.now_ms);
         let applied_commit_count = previous.applied_commit_count.max(clock.applied_commit_count);
         self.context.clock = Clock { now_ms, applied_commit_count, ..clock };
+        // A version whose hold a recovery has lost must not expire.
+        if !self.is_reconciled() {
+            self.has_maintenance_backlog = false;
+            return;
+        }
         while let Some(timer) = self.context.pop_due_timer(&mut self.timers) {
             match timer {
                 Timer::RetainResults(lease) => {

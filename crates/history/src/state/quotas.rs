@@ -33,7 +33,7 @@ impl LogState {
     pub(super) fn check_allowance(&mut self, command: &Command) -> Result<(), RpcError> {
         let Some(shortage) = self.find_shortage(command) else { return Ok(()) };
         self.last_shortage = Some(shortage);
-        Err(RpcError::Refused("the root group has not granted room in the quota yet".into()))
+        Err(RpcError::NoAllowance)
     }
 
     #[inline]
@@ -128,7 +128,10 @@ impl LogState {
         }
         self.context.accounts.last_round = round;
         for (id, account) in assignments {
-            if self.get_file(id).is_ok_and(|file| file.versions.account != account) {
+            if self
+                .get_file(id)
+                .is_ok_and(|file| !file.is_trashed && file.versions.account != account)
+            {
                 let was_packed = !self.files.unpacked.contains_key(&id);
                 self.charge_file(id, account);
                 was_packed.then(|| self.files.pack_file(id));
@@ -141,7 +144,9 @@ impl LogState {
             });
         }
         if let Some((directory, byte_count)) = grant {
-            accounts.update_account(directory, |account| account.allowance_bytes = byte_count);
+            accounts.update_account(directory, |account| {
+                account.allowance_bytes = account.allowance_bytes.saturating_add(byte_count);
+            });
         }
         Ok(())
     }

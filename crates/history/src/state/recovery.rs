@@ -22,9 +22,6 @@ impl LogState {
         }
         // A lost entry may have revoked them.
         self.delegations.clear();
-        for (directory, _) in self.list_accounts() {
-            self.context.accounts.update_account(directory, |account| account.allowance_bytes = 0);
-        }
         let context = &mut self.context;
         context.leases.last_id.0 += count_skipped(context.leases.last_id.0);
         if context.has_feature_level(2) {
@@ -37,8 +34,6 @@ impl LogState {
         for id in Vec::from_iter(self.files.iter_ids(ALL_FILES)) {
             self.update_stored_file(id, |file, context| {
                 file.raise_fence(count_skipped(file.fence_count), context);
-                // A lost entry may have restored the file.
-                file.is_trashed = false;
                 // A lost entry may have revoked them.
                 file.locks.discard_expired_locks(|_| true);
                 if context.has_feature_level(3) {

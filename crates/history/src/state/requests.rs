@@ -226,7 +226,7 @@ impl LogState {
         })
     }
 
-    /// It needs no lease, because a repetition is harmless.
+    /// A timed pin needs no lease, because a repetition is harmless.
     pub(super) fn add_timed_pin(&mut self, request: &AddTimedPin) -> Response {
         self.get_readable_file(request.file.id, &request.selector)?;
         let pinned =

@@ -90,6 +90,8 @@ struct Header {
     ended_trees: Arc<RangeInclusiveSet<u64>>,
     #[serde(default)]
     accounts: Accounts,
+    #[serde(default)]
+    reconciliation: super::ReconciliationPhase,
     has_maintenance_backlog: bool,
     busy_files: BusyFiles,
 }
@@ -107,6 +109,7 @@ impl LogState {
             tombstones: self.tombstones.clone(),
             ended_trees: self.tree_holds.ended_trees.clone(),
             accounts: context.accounts.clone(),
+            reconciliation: self.reconciliation,
             has_maintenance_backlog: self.has_maintenance_backlog,
             busy_files: self.busy_files.clone(),
         };
@@ -157,6 +160,7 @@ impl LogState {
                 (context.clock, context.totals) = (header.clock, header.totals);
                 context.revisions = header.revisions;
                 context.accounts = header.accounts;
+                self.reconciliation = header.reconciliation;
                 context.leases.last_id = header.last_lease;
                 context.deaths.base_cursor = header.base_death_cursor;
                 self.tombstones = header.tombstones;

@@ -12,7 +12,9 @@ impl LogState {
         let mut files = self.files.range(request.start..=FileId(u64::MAX));
         let page = (files.by_ref().take(self.count_files_per_page()))
             .filter(|(_, file)| has_retained_version(file))
-            .map(|(id, file)| (id, (!file.is_removed()).then(|| file.get_status())));
+            .map(|(id, file)| {
+                (id, (!file.is_deleted && !file.is_trashed).then(|| file.get_status()))
+            });
         Ok(StoredFiles { files: page.collect(), next_start: files.next().map(|(id, _)| id) })
     }
 

@@ -9,7 +9,7 @@ use piecelog_proto::{FileId, Result, RpcError, Version, format_error};
 use rangemap::RangeInclusiveSet;
 use triomphe::Arc;
 
-use super::LogState;
+use super::{LogState, describe_absent_file};
 
 /// A clone takes constant time.
 #[derive(Clone, Default)]
@@ -58,13 +58,32 @@ impl LogState {
         let Some(&version) = self.tree_holds.versions.get(&(tree.0, file)) else {
             return self.get_file(file).map_or(Ok(None), |_| Err(RpcError::Delegated { file }));
         };
-        let info =
-            self.files.get(&file).expect("a held file is stored").versions.get_info(version)?;
-        Ok(Some(TaggedContent {
-            version,
-            size: info.size,
-            committed_unix_ms: info.committed_unix_ms,
-        }))
+        Ok(Some(self.describe_content(file, version)?))
+    }
+
+    /// Fails unless `version` of the file, which may be removed, is retained.
+    pub(super) fn describe_content(&self, id: FileId, version: Version) -> Result<TaggedContent> {
+        let file = self.files.get(&id).ok_or_else(|| describe_absent_file(id))?;
+        let info = file.versions.get_info(version)?;
+        Ok(TaggedContent { version, size: info.size, committed_unix_ms: info.committed_unix_ms })
+    }
+
+    /// Makes `tree` active again, and hold `versions`, which must be retained.
+    pub(super) fn restore_holds(
+        &mut self,
+        tree: Version,
+        versions: impl Iterator<Item = (FileId, Version)>,
+    ) {
+        Arc::make_mut(&mut self.tree_holds.ended_trees).remove(tree.0..=tree.0);
+        for (id, version) in versions {
+            let replaced_version = self.tree_holds.versions.insert((tree.0, id), version);
+            self.update_stored_file(id, |file, _| {
+                file.versions.acquire_hold(version).expect("the version is retained");
+                if let Some(version) = replaced_version {
+                    file.release_hold(version);
+                }
+            });
+        }
     }
 
     pub(super) fn hold_versions(&mut self, tree: Version, files: Vec<FileId>) -> Result<()> {

@@ -4,7 +4,8 @@ use piecelog_history::{Command, LogState};
 use piecelog_proto::cluster::CounterSkip;
 use piecelog_proto::log::{Change, VersionSelector};
 use piecelog_proto::publication::{DiffVersions, ListVersions};
-use piecelog_proto::{ByteRange, ErrorKind, Version};
+use piecelog_proto::reconciliation::ReconciliationStep;
+use piecelog_proto::{ByteRange, ErrorKind, RpcError, Version};
 
 use crate::harness::*;
 
@@ -19,6 +20,9 @@ fn begin_epoch(harness: &mut Harness, command: Command) {
     let mut restored = LogState::new(GROUP, harness.state.options().clone());
     harness.state.create_snapshot().for_each(|chunk| restored.restore_chunk(&chunk).unwrap());
     restored.validate_snapshot().unwrap();
+    let step = ReconciliationStep::Finish;
+    restored.apply(Command::BeginReconciliation { attempt_id: 1 }).unwrap();
+    restored.apply(Command::ContinueReconciliation { attempt_id: 1, step }).unwrap();
     harness.fence_count = restored.get_file_status(FILE.id).unwrap().fence_count;
     harness.state = restored;
     harness.open_lease();
@@ -70,4 +74,35 @@ fn a_repeated_recovery_of_the_same_state_reuses_no_number() {
         [latest.0, piece.lease.0, harness.fence_count]
     });
     assert_eq!(first.map(|number| number + 1000), second);
+}
+
+#[test]
+fn nothing_expires_or_is_deleted_until_the_holds_are_restored() {
+    let mut harness = Harness::default();
+    harness.write_range(0, 10);
+    let tree = Version(7);
+    harness.apply(Command::HoldVersions { tree, files: vec![FILE.id] }).unwrap();
+    let content = harness.state.find_held_content(tree, FILE.id).unwrap().unwrap();
+    harness.apply(Command::EndTrees { trees: 7..=7 }).unwrap();
+    harness.write_range(0, 10);
+    harness.apply(Command::BeginEpoch(CounterSkip { unix_ms: 0, random: 7 })).unwrap();
+    let deletion = Command::DeleteFiles { files: FILE.id..=FILE.id };
+    for attempt_id in [1, 2] {
+        harness.expire_history();
+        assert!(matches!(harness.apply(deletion.clone()), Err(RpcError::Refused(_))));
+        harness.apply(Command::BeginReconciliation { attempt_id }).unwrap();
+    }
+    let mut apply_step =
+        |attempt_id, step| harness.apply(Command::ContinueReconciliation { attempt_id, step });
+    assert_eq!(get_error_kind(apply_step(1, ReconciliationStep::Finish)), ErrorKind::Conflict);
+    let holds = ReconciliationStep::RestoreHolds { tree, contents: vec![(FILE.id, content)] };
+    for step in [holds.clone(), holds, ReconciliationStep::Finish] {
+        apply_step(2, step).unwrap();
+    }
+    harness.apply(deletion).unwrap();
+    harness.expire_history();
+    harness.resolve_range(FILE, content.version, RANGE).unwrap();
+    harness.apply(Command::EndTrees { trees: 7..=7 }).unwrap();
+    harness.expire_history();
+    assert_eq!(harness.state.get_status().live_piece_count, 0);
 }

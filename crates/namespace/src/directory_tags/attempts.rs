@@ -215,7 +215,9 @@ impl DirectoryTags {
         let deadline_ms = tag.ttl.map(|ttl| self.compute_deadline_ms(ttl));
         let named_key = self.find_named_tree(directory, &tag.name);
         if let Some(key) = named_key {
-            if self.trees[&key].chunk_ids.iter().eq(&chunk_ids) {
+            if self.trees[&key].chunk_ids.iter().eq(&chunk_ids)
+                && self.trees[&key].lost_files.is_empty()
+            {
                 let tree = self.take_tree(key);
                 self.insert_tree(key, StoredTree { deadline_ms, ..tree });
                 return Ok(key.version);
@@ -244,8 +246,14 @@ impl DirectoryTags {
             self.insert_tree(key, StoredTree { name: None, deadline_ms, ..tree });
         }
         let (name, chunk_ids) = (Some(tag.name.into()), Arc::from_iter(chunk_ids));
-        let tree =
-            StoredTree { name, deadline_ms, created_unix_ms: unix_ms, entry_count, chunk_ids };
+        let tree = StoredTree {
+            name,
+            deadline_ms,
+            created_unix_ms: unix_ms,
+            entry_count,
+            chunk_ids,
+            lost_files: Default::default(),
+        };
         self.insert_tree(TreeKey { directory, version }, tree);
         self.attempts[&id].draft = None;
         Ok(version)
@@ -405,6 +413,8 @@ impl Namespace {
         }
         if let Ok(AppliedChange { tag_version: Some(version), .. }) = result {
             let key = TreeKey { directory: attempt.directory, version };
+            self.record_selectors(key.directory, version..=version);
+            self.record_selectors(key.directory, &attempt.tag.name..=&attempt.tag.name);
             self.audit_directory_tag(
                 attempt.caller.as_deref(),
                 describe_new_tag(&attempt.tag),

@@ -14,7 +14,7 @@ use piecelog_proto::directory_tags::{
     MAX_TAGGED_BYTES, MAX_TREE_ENTRY_COUNT, TaggedContent, TaggedEntry,
 };
 use piecelog_proto::namespace::{EntryKey, Inode};
-use piecelog_proto::path::is_unpublished_name;
+use piecelog_proto::path::is_unpublished_entry;
 use piecelog_proto::{FileKey, InodeId, Result, format_error, require};
 use serde::{Deserialize, Serialize};
 
@@ -108,7 +108,7 @@ pub(super) fn get_top_key() -> EntryKey {
     EntryKey::new(InodeId(0), "")
 }
 
-/// The instant of the namespace that a tree records. It omits the files with temporary names.
+/// The instant of the namespace that a tree records. It omits the unpublished entries.
 #[derive(Clone)]
 pub struct TreeCapture {
     tree: DirectoryTree,
@@ -123,18 +123,23 @@ impl TreeCapture {
     pub fn contains_file(&self, file: FileKey) -> bool {
         let mut entries = self.tree.iter_entries(file.id.into());
         entries.any(|entry| {
-            let mut ancestry =
+            let ancestry =
                 std::iter::successors(Some(entry), |entry| self.tree.get_entry(entry.directory));
-            !is_unpublished_name(&entry.name)
-                && ancestry.any(|entry| entry.directory == self.directory)
+            let mut ancestry = ancestry.take_while(|entry| {
+                let inode = self.tree.find_child(entry).expect("the entry exists");
+                !is_unpublished_entry(&entry.name, inode.kind)
+            });
+            ancestry.any(|entry| entry.directory == self.directory)
         })
     }
 
     /// Returns the entries in the order of their keys.
     pub fn list_entries(&self) -> Result<Vec<(EntryKey, Inode)>> {
         let top = (get_top_key(), self.tree.get_inode(&self.directory.into())?);
-        let entries = (self.tree.iter_subtree(self.directory))
-            .filter(|(key, inode, _)| inode.get_file().is_none() || !is_unpublished_name(&key.name))
+        let entries = (self.tree)
+            .iter_pruned_subtree(self.directory, |key, inode| {
+                is_unpublished_entry(&key.name, inode.kind)
+            })
             .map(|(key, inode, _)| (key.clone(), inode));
         let mut entries =
             Vec::from_iter([top].into_iter().chain(entries).take(MAX_TREE_ENTRY_COUNT + 1));

@@ -10,7 +10,7 @@ use piecelog_proto::log::VersionSelector;
 use piecelog_proto::namespace::{EntryKey, LinkPolicy, Location};
 use piecelog_proto::publication::{MAX_PAGE_ITEMS, TagPattern, validate_tag_pattern};
 use piecelog_proto::selector::parse_selector;
-use piecelog_proto::{InodeId, Result, Version, format_error, require};
+use piecelog_proto::{Error, InodeId, Result, Version, format_error, require};
 
 use super::chunks::get_top_key;
 use super::{DirectoryTags, StoredTree};
@@ -41,15 +41,23 @@ impl Namespace {
         let tags = &self.directory_tags;
         let (key, base, names) = match &request.tree {
             TreeSelection::InPath => {
+                let is_wait = !request.poll_timeout.is_zero();
                 let Some((directory, selector, names)) = self.split_tagged_location(location)
                 else {
-                    return Ok(None);
+                    return if is_wait { Ok(()) } else { self.check_former_tags(location) }
+                        .map(|()| None);
                 };
-                let key = tags.select_tree(directory, &selector, *min_version);
-                if key.is_err() && request.poll_timeout.is_zero() {
-                    tags.check_ended_names(directory, &selector)?;
+                match tags.select_tree(directory, &selector, *min_version) {
+                    Err(error) if !is_wait => {
+                        self.check_former_tags(location)?;
+                        // An ended version may be that of another directory.
+                        return Err(match selector {
+                            VersionSelector::Number(version) => describe_absent_version(version),
+                            _ => error,
+                        });
+                    }
+                    key => (key?, directory, names),
                 }
-                (key?, directory, names)
             }
             TreeSelection::Selector(selector) => {
                 let directory = self.get_directory_id(location)?;
@@ -120,11 +128,12 @@ impl DirectoryTags {
         max_count: usize,
     ) -> Result<TaggedPage> {
         let ListTaggedEntries { tree, start_after, includes_all_directories } = request;
-        let ids = &self.get_tree(*tree)?.chunk_ids;
+        let tree = self.get_tree(*tree)?;
+        let ids = &tree.chunk_ids;
         let ids = &ids[self.chunks.find_index(ids, start_after)..];
         let mut entries = Vec::new();
         for &id in ids.iter().take(MAX_CHUNKS_PER_PAGE) {
-            for (key, entry) in self.chunks.get_chunk(id).decode_entries()? {
+            for (key, entry) in self.decode_entries(tree, id)? {
                 let has_more = *includes_all_directories || key.directory <= start_after.directory;
                 if !has_more || entries.len() == max_count {
                     return Ok(TaggedPage { entries, has_more });
@@ -169,30 +178,13 @@ impl DirectoryTags {
         })
     }
 
-    /// Fails with `VersionExpired` if `selector` matches the name of a tag that has ended.
-    fn check_ended_names(&self, directory: InodeId, selector: &VersionSelector) -> Result<()> {
-        let pattern = match selector {
-            VersionSelector::Number(_) => return Ok(()),
-            VersionSelector::Latest => "*",
-            VersionSelector::Tag(pattern) => pattern,
-        };
-        self.ended_names.find_name(directory, pattern).map_or(Ok(()), |name| {
-            Err(format_error!(
-                VersionExpired,
-                "the directory tag {name:?} has been removed or has expired"
-            ))
-        })
-    }
-
     pub(super) fn get_tree(&self, key @ TreeKey { version, .. }: TreeKey) -> Result<&StoredTree> {
         self.trees.get(&key).ok_or_else(|| match self.ended_versions.contains(&version.0) {
             true => format_error!(
                 VersionExpired,
                 "the directory tag with version {version} has been removed or has expired"
             ),
-            false => {
-                format_error!(VersionNotFound, "the directory has no tag with version {version}")
-            }
+            false => describe_absent_version(version),
         })
     }
 
@@ -200,7 +192,7 @@ impl DirectoryTags {
         let Some(&id) = tree.chunk_ids.get(self.chunks.find_index(&tree.chunk_ids, key)) else {
             return Ok(None);
         };
-        let mut entries = self.chunks.get_chunk(id).decode_entries()?.into_iter();
+        let mut entries = self.decode_entries(tree, id)?.into_iter();
         Ok(entries.find(|(other, _)| other == key).map(|(_, entry)| entry))
     }
 
@@ -257,6 +249,10 @@ impl DirectoryTags {
     }
 }
 
+fn describe_absent_version(version: Version) -> Error {
+    format_error!(VersionNotFound, "the directory has no tag with version {version}")
+}
+
 fn describe_tree(key: TreeKey, tree: &StoredTree, clock_ms: u64) -> DirectoryTag {
     DirectoryTag {
         key,
@@ -266,5 +262,6 @@ fn describe_tree(key: TreeKey, tree: &StoredTree, clock_ms: u64) -> DirectoryTag
             .map(|deadline_ms| Duration::from_millis(deadline_ms.saturating_sub(clock_ms))),
         created_unix_ms: tree.created_unix_ms,
         entry_count: tree.entry_count,
+        lost_file_count: tree.lost_files.len() as u64,
     }
 }

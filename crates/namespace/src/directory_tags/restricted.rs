@@ -152,8 +152,9 @@ impl ScopedTags<'_> {
     /// Returns each entry of the inode `id` in `tree`, with its directory.
     fn find_entries(&mut self, tree: TreeKey, id: InodeId) -> Result<Vec<(InodeId, TaggedEntry)>> {
         let (tags, mut matches) = (&self.namespace.directory_tags, Vec::new());
-        for &chunk_id in tags.get_tree(tree)?.chunk_ids.iter() {
-            let decode_entries = || tags.chunks.get_chunk(chunk_id).decode_entries();
+        let tree = tags.get_tree(tree)?;
+        for &chunk_id in tree.chunk_ids.iter() {
+            let decode_entries = || tags.decode_entries(tree, chunk_id);
             let ids = match self.index.0.entry(chunk_id) {
                 Entry::Occupied(item) => item.into_mut(),
                 Entry::Vacant(item) => {

@@ -174,3 +174,22 @@ fn a_tag_beyond_the_limit_of_entries_leaves_nothing() {
     fixture.request_tag_change(TagChange::Remove { name: "first".into() });
     assert_eq!(fixture.add_tag("second", 1), Ok(Version(3)));
 }
+
+/// The log group may have lost the holds of the draft.
+#[test]
+fn a_draft_from_before_a_reconciliation_is_not_published() {
+    let mut fixture = Fixture::new();
+    fixture.create_file("/run/file");
+    let attempt = fixture.request_tag("step");
+    let version = fixture.log_draft(attempt);
+    let command = ReconciliationCommand::Begin;
+    fixture.apply_command(NamespaceCommand::Reconciliation { command, unix_ms: 1 });
+    fixture.apply_tag_command(TagCommand::FinishDraft { attempt, version, result: Ok(2) });
+    assert_eq!(fixture.namespace.directory_tags.list_trees(), []);
+    assert!(fixture.namespace.directory_tags.ended_versions().contains(&version.0));
+
+    let version = fixture.log_draft(attempt);
+    fixture.apply_tag_command(TagCommand::FinishDraft { attempt, version, result: Ok(2) });
+    let directory = fixture.get_inode("/run").id;
+    assert_eq!(fixture.namespace.directory_tags.list_trees(), [TreeKey { directory, version }]);
+}

@@ -130,7 +130,8 @@ fn extreme_changes_leave_each_history_with_one_path_or_deleted() {
             fixture
                 .apply_command(NamespaceCommand::ExpireTrash { elapsed: Duration::from_mins(10) });
         }
-        fixture.apply_command(NamespaceCommand::ExpireHolder { holder: u64::MAX });
+        fixture
+            .apply_command(NamespaceCommand::ExpireHolder { holder: u64::MAX, silent_state: None });
         while !fixture.namespace.intents.is_empty() {
             files.extend(finish_intent(&mut fixture, rng));
         }

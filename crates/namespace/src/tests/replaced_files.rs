@@ -141,10 +141,8 @@ fn deleted_files_exclude_every_file_that_can_still_be_used() {
     fixture.replace_file("/undecided");
     let request = fixture.create_request(build_create("/pending", false));
     fixture.begin_creation(&request);
-    let list_files = |start| fixture.namespace.list_deleted_files(first.group, start);
-    assert_eq!(list_files(FileId(0)), [first.id..=first.id, second.id..=third.id]);
-    assert_eq!(list_files(third.id), [third.id..=third.id]);
-    assert_eq!(list_files(FileId(u64::MAX)), []);
+    let deleted_files = fixture.namespace.list_deleted_files(first.group);
+    assert_eq!(deleted_files, [first.id..=first.id, second.id..=third.id]);
 }
 
 #[test]

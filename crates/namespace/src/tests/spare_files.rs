@@ -26,7 +26,7 @@ fn a_creation_takes_a_spare_file_and_orders_another() {
     let Ok(ChangeProgress::Applied(applied)) = fixture.send_request(&request) else { panic!() };
     assert_eq!(applied.inode.get_file(), Some(files[0]));
     assert_eq!(fixture.namespace.intents.len(), 1);
-    assert_eq!(fixture.namespace.list_deleted_files(files[1].group, FileId(0)), []);
+    assert_eq!(fixture.namespace.list_deleted_files(files[1].group), []);
     assert_eq!(model::copy_through_snapshot(&fixture.namespace), fixture.namespace);
     fixture.apply_command(NamespaceCommand::ExpireSpareFiles { unix_ms: 1 + SPARE_FILE_TTL_MS });
     assert_eq!(fixture.list_deletions(), [files[1]]);
@@ -61,7 +61,7 @@ fn a_removed_file_waits_for_the_holds_of_the_caches() {
         assert_eq!(fixture.list_deletions(), []);
         fixture.apply_command(NamespaceCommand::FinishRelease { file });
         assert_eq!(fixture.list_deletions().is_empty(), is_held);
-        fixture.apply_command(NamespaceCommand::ExpireHolder { holder: 1 });
+        fixture.apply_command(NamespaceCommand::ExpireHolder { holder: 1, silent_state: None });
         assert_eq!(fixture.list_deletions(), [file]);
     }
 }
@@ -89,4 +89,20 @@ fn a_creation_holds_its_file_until_a_report_ends_it() {
             assert_eq!(fixture.list_deletions(), [file]);
         }
     }
+}
+
+#[test]
+fn an_expiry_spares_a_holder_that_has_created_a_file_since_it_was_silent() {
+    let mut fixture = Fixture::new();
+    let report = HoldFiles { holder: 1, revision: 4, ..Default::default() };
+    fixture.apply_command(NamespaceCommand::HoldFiles(report));
+    let silent_state = fixture.namespace.holds.find_state(1);
+    fixture.options.creation_hold = Some(CreationHold { holder: 1, revision: 5 });
+    let file = fixture.create_file("/marker");
+    fixture.apply_command(NamespaceCommand::ExpireHolder { holder: 1, silent_state });
+    fixture.apply_concurrent_change(build_remove("/marker"));
+    assert_eq!(fixture.list_deletions(), []);
+    let silent_state = fixture.namespace.holds.find_state(1);
+    fixture.apply_command(NamespaceCommand::ExpireHolder { holder: 1, silent_state });
+    assert_eq!(fixture.list_deletions(), [file]);
 }

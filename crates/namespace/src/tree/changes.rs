@@ -7,11 +7,12 @@ use piecelog_proto::namespace::{
     CacheId, ChangeOptions, EntryKey, EntryKind, Inode, InodeChange, InodeDetails, Location,
     MAX_LINK_COUNT, ModificationTime, NamespaceEvent, Owner,
 };
+use piecelog_proto::path::find_lock_file_name;
 use piecelog_proto::{InodeId, Result, format_error, require};
 
 use super::{
-    DirectoryTree, FIRST_REVISION, FormerEntry, InodeRecord, Resolution, StoredInode,
-    describe_existing_entry, describe_missing_entry, describe_unexpected_directory,
+    DirectoryTree, FIRST_REVISION, InodeRecord, Resolution, StoredInode, describe_existing_entry,
+    describe_missing_entry, describe_unexpected_directory,
 };
 use crate::FILE_COUNTER_BITS;
 use crate::permissions::find_creator;
@@ -283,8 +284,7 @@ impl DirectoryTree {
         if self.get_entry(id).is_some() {
             self.record_rename(id, context);
         } else if !context.is_legacy() {
-            let (directory, path) = (entry.directory, self.build_path(&entry));
-            self.former_entries.insert(id, FormerEntry { directory, path });
+            self.former_entries.insert(id, self.build_former_entry(&entry));
         }
         let inode = self.record_event(id, InodeChange::Unlinked(entry), context);
         if inode.link_count == 0 && inode.get_file().is_none() {
@@ -435,6 +435,14 @@ impl DirectoryTree {
             destination.inode.id != id
                 && !self.iter_ancestry(destination.entry).any(|entry| entry.directory == id),
             "cannot move {source} into itself, to {target}"
+        );
+        // The root group removes an abandoned staging directory regardless of the modes in it.
+        require!(
+            context.is_legacy()
+                || !moved.inode.is_directory()
+                || self.iter_names(&destination).all(|name| find_lock_file_name(name).is_none()),
+            "cannot move the directory {source} to {target}, whose path is reserved for the \
+             staging directory of a clone"
         );
         let target_bytes = self.measure_path(&destination);
         if context.feature_level >= 2 && target_bytes > self.measure_path(&moved) {

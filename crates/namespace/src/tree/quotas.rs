@@ -46,6 +46,13 @@ impl DirectoryTree {
         self.iter_quotas(id).next().map(|(directory, _)| directory)
     }
 
+    /// A file with entries in several quotas is charged to one of them.
+    pub(crate) fn find_file_account(&self, file: FileKey) -> Option<InodeId> {
+        self.iter_entries(file.id.into())
+            .filter_map(|entry| self.find_account(entry.directory))
+            .max()
+    }
+
     /// Iterates over the quotas that limit what lies in the inode `id`, from the innermost.
     pub fn iter_quotas(&self, id: InodeId) -> impl Iterator<Item = (InodeId, QuotaLimits)> {
         let quotas = &self.quotas.by_directory;
@@ -107,7 +114,7 @@ impl DirectoryTree {
     }
 
     /// Visits everything at and below up to `max_count` unassigned inodes, and returns the account of
-    /// each file. A file with entries in several quotas is charged to one of them.
+    /// each file.
     pub fn plan_assignments(
         &self,
         max_count: usize,
@@ -115,10 +122,7 @@ impl DirectoryTree {
         let mut accounts = BTreeMap::new();
         let mut add_file = |inode: Inode| {
             if let Some(file) = inode.get_file().filter(|_| inode.link_count > 0) {
-                accounts.entry(file).or_insert_with(|| {
-                    let entries = self.iter_entries(inode.id);
-                    entries.filter_map(|entry| self.find_account(entry.directory)).max()
-                });
+                accounts.entry(file).or_insert_with(|| self.find_file_account(file));
             }
         };
         let inodes = self.quotas.unassigned_inodes.iter().take(max_count);

@@ -26,8 +26,25 @@ pub(crate) const DEFAULT_OWNER: Owner = Owner { user_id: 0, group_id: 0 };
 /// The last entry of a file that has no entry any more, but may be open.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct FormerEntry {
-    pub directory: InodeId,
     pub path: String,
+    /// The directories on `path` at the removal, from the innermost.
+    pub parents: Vec<FormerParent>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct FormerParent {
+    pub id: InodeId,
+    mode: u16,
+    pub owner: Option<Owner>,
+    has_access_acl: bool,
+}
+
+impl FormerParent {
+    /// The ACL is no longer known, and the mode alone could admit users that it refused. A directory
+    /// that had one therefore admits only its owner.
+    pub fn get_mode(&self) -> u16 {
+        if self.has_access_acl { self.mode & !0o077 } else { self.mode }
+    }
 }
 
 /// Where a visible entry lies, relative to the paths of the token.
@@ -47,6 +64,23 @@ pub struct ScopedTree<'a> {
 }
 
 impl DirectoryTree {
+    pub(super) fn build_former_entry(&self, entry: &EntryKey) -> FormerEntry {
+        let parents = self.iter_directories(entry.directory).map(|id| {
+            let Inode { mode, owner, .. } = self.get_existing_inode(id);
+            FormerParent { id, mode, owner, has_access_acl: self.get_access_acl(id).is_some() }
+        });
+        FormerEntry { path: self.build_path(entry), parents: parents.collect() }
+    }
+
+    pub(crate) fn list_former_parents(&self, file: FileKey) -> Vec<FormerParent> {
+        let entry = self.former_entries.get(&InodeId::from(file.id));
+        entry.map(|entry| entry.parents.clone()).unwrap_or_default()
+    }
+
+    fn get_access_acl(&self, id: InodeId) -> Option<&impl AsRef<[u8]>> {
+        self.details.get(&id)?.extended_attributes.get(ACCESS_ACL_NAME)
+    }
+
     pub fn restrict<'a>(&'a self, scope: &'a TokenScope) -> ScopedTree<'a> {
         ScopedTree { tree: self, scope, directories: BTreeMap::new() }
     }
@@ -105,6 +139,18 @@ impl<'a> ScopedTree<'a> {
             is_owned: visible.is_some_and(|inode| self.is_owner(&inode)),
             readable_versions: Vec::new(),
         }
+    }
+
+    /// Returns whether the token could look up the first `depth` names of the former path of `file`,
+    /// which lies in one of its paths.
+    pub fn may_search_former_path(&mut self, file: FileKey, depth: usize) -> bool {
+        let tree = self.tree;
+        tree.former_entries.get(&InodeId::from(file.id)).is_some_and(
+            |FormerEntry { path, parents }| {
+                self.locate_path(path.clone()) == Some(Position::Inside)
+                    && self.may_search_parents(&parents[parents.len().saturating_sub(depth)..])
+            },
+        )
     }
 
     /// Returns what the token may learn of `event`. It judges each entry by its directory as it is now.
@@ -204,9 +250,7 @@ impl<'a> ScopedTree<'a> {
 
     /// Returns whether the mode or the access ACL of `inode` grants all of the bits `permission`.
     pub(crate) fn has_permission(&self, inode: &Inode, permission: u16) -> bool {
-        let details = self.tree.details.get(&inode.id);
-        let acl = details.and_then(|details| details.extended_attributes.get(ACCESS_ACL_NAME));
-        check_mode(self.get_user(), inode, acl, permission)
+        check_mode(self.get_user(), inode, self.tree.get_access_acl(inode.id), permission)
     }
 
     /// Succeeds if the token has `permission` for the tags of the inode `id`, or if that is no directory.
@@ -293,10 +337,23 @@ impl<'a> ScopedTree<'a> {
         if inode.link_count > 0 {
             return tree.iter_entries(inode.id).filter_map(|entry| self.locate_entry(entry)).max();
         }
-        // The directory may have been removed since, and its mode with it.
-        let FormerEntry { directory, path } = tree.former_entries.get(&inode.id)?;
-        let is_reachable = self.is_owner(inode) || self.enter_directory(*directory).is_some();
+        let FormerEntry { path, parents } = tree.former_entries.get(&inode.id)?;
+        let is_reachable = self.is_owner(inode) || self.may_search_parents(parents);
         self.locate_path(path.clone()).filter(|_| is_reachable)
+    }
+
+    /// A directory that has been removed counts with its former mode.
+    fn may_search_parents(&mut self, parents: &[FormerParent]) -> bool {
+        for parent @ &FormerParent { id, owner, .. } in parents {
+            if self.tree.inodes.contains_key(&id) {
+                return self.enter_directory(id).is_some();
+            }
+            let directory = Inode { mode: parent.get_mode(), owner, ..Inode::new_root(0) };
+            if !check_mode(self.get_user(), &directory, None::<&[u8; 0]>, SEARCH) {
+                return false;
+            }
+        }
+        true
     }
 
     fn locate_entry(&mut self, entry: &EntryKey) -> Option<Position> {

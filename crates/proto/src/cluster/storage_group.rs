@@ -151,7 +151,7 @@ pub enum SpacePressure {
 /// A node can have different slots in the listed epochs, and then stores the shards of all of them.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct StorageGroup {
-    /// That of the current epoch. A group gains or loses its mirrors when the sites change, and a
+    /// The scheme of the current epoch. A group gains or loses its mirrors when the sites change, and a
     /// coded one becomes replicated when the cluster has too few nodes for it.
     pub scheme: RedundancyScheme,
     pub current: StorageMembership,

@@ -120,6 +120,7 @@ impl ClusterMap {
             storage_groups,
             split_groups,
             excluded_site,
+            requires_site_redundancy,
             revoked_tokens,
             journal,
         } = source;
@@ -144,6 +145,7 @@ impl ClusterMap {
         self.forming_group = *forming_group;
         self.log_pressures.clone_from(log_pressures);
         self.excluded_site.clone_from(excluded_site);
+        self.requires_site_redundancy = *requires_site_redundancy;
         self.revoked_tokens.clone_from(revoked_tokens);
     }
 }

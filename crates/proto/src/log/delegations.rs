@@ -23,7 +23,7 @@ define_methods! {
 
 /// The holder answers from its buffer for this long after it has sent a successful request.
 pub const DELEGATION_VALIDITY: Duration = Duration::from_secs(3);
-/// It exceeds [`DELEGATION_VALIDITY`], so the rates of the two clocks may differ by a quarter.
+/// This timeout exceeds [`DELEGATION_VALIDITY`], so the rates of the two clocks may differ by a quarter.
 pub const REVOCATION_TIMEOUT: Duration = Duration::from_secs(4);
 /// The most delegations of one client.
 pub const MAX_DELEGATION_COUNT: usize = 4096;

@@ -41,8 +41,8 @@ pub const EXPIRED_LOCK_RETENTION: Duration = Duration::from_hours(24);
 /// The most held locks, expired locks and waiting requests of one file.
 pub const MAX_LOCKS_PER_FILE: usize = 65_536;
 
-/// Tells later holders that a holder of a lock may have removed the file. From feature level 3, the
-/// last one of a file outlives its lease.
+/// Mounts of format version 3 set it before they removed a locked file, and logs can still contain it.
+/// The last one of a file outlives its lease.
 pub const REMOVAL_MARKER: Lock = Lock {
     kind: LockKind::Fcntl,
     owner: u64::MAX,

@@ -63,7 +63,7 @@ pub struct ReleaseSelectedPins {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum PinId {
     Leased(LeaseId, Sequence),
-    /// It changes once, when the duration of the pin starts.
+    /// The ID of a timed pin changes once, when the duration of the pin starts.
     Timed(TimedPin),
 }
 

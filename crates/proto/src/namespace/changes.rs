@@ -206,7 +206,7 @@ pub struct ChangeOptions {
     pub trashes_untagged_file: bool,
 }
 
-/// It ends with the first [`super::HoldFiles`] of `holder` that has a later revision, and lacks
+/// The hold ends with the first [`super::HoldFiles`] of `holder` that has a later revision, and lacks
 /// `revision` among its running creations.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct CreationHold {

@@ -137,12 +137,14 @@ impl<S: StateMachine> Driver<S> {
         let (node, comparisons) = (self.host.node, &self.state_checks.comparisons);
         let is_silent = |peer| self.is_silent(peer);
         let (group, previous) = (self.replica.group, self.state_checks.agreement);
+        let is_uncompared = previous == Agreement::Uncompared;
         let agreement = match comparisons.decide_agreement(node, &self.membership, is_silent) {
             _ if self.membership.is_sole_voter(node) => self.decide_agreement_of_sole_voter(),
+            Some(Agreement::Diverged) => Agreement::Diverged,
+            // The digest of a follower may precede a fork that only the leader's history shows.
+            _ if is_uncompared && !self.has_all_digests(0) => return,
             Some(agreement) => agreement,
-            None if previous == Agreement::Uncompared && self.has_all_digests(0) => {
-                Agreement::Unconfirmed
-            }
+            None if is_uncompared => Agreement::Unconfirmed,
             None => return,
         };
         if agreement == Agreement::Confirmed {

@@ -49,7 +49,7 @@ impl Watermark {
 pub(super) struct WatermarkFile {
     environment: Environment,
     directory: PathBuf,
-    /// It is overwritten in place, which needs no free space.
+    /// The file is overwritten in place, which needs no free space.
     file: Mutex<Option<Arc<dyn File>>>,
     sentinel: Mutex<Option<Arc<dyn File>>>,
     latest: parking_lot::Mutex<Watermark>,

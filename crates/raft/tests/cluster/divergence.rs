@@ -95,28 +95,48 @@ async fn run_until_next_check(cluster: &Cluster) {
     sleep(Duration::from_secs(5)).await;
 }
 
+/// Checks each millisecond for one second that node `id` answers no request.
+async fn check_refusal(cluster: &Cluster, id: u64) {
+    for elapsed_ms in 0..1000 {
+        let replica = cluster.get_replica(id);
+        assert!(
+            replica.require_undiverged_state().is_err(),
+            "node {id} serves after {elapsed_ms} ms: {:?}",
+            replica.get_status()
+        );
+        sleep(Duration::from_millis(1)).await;
+    }
+}
+
 #[test]
 fn the_loss_of_a_disk_that_ignored_its_flushes_is_reported_when_the_third_member_returns() {
     // The new leader has few entries, or has replaced them with a snapshot.
-    for (seed, later_count) in iproduct!(0..4, [0, 1, 1000]) {
+    for (seed, later_count) in iproduct!(0..20, [0, 1, 1000]) {
         run_cluster(seed, async |cluster| {
             lose_last_commit(cluster, Duration::from_millis(150)).await;
             cluster.wait_for_leader().await;
             cluster.append_numbers(100..100 + later_count).await;
-            // The history of a node forks only when it learns of the new leader's first commit.
-            sleep(Duration::from_millis(300)).await;
             cluster.start_nodes(&[1]).await;
-            for elapsed_ms in 0..1000 {
-                let replica = cluster.get_replica(1);
-                assert!(
-                    replica.require_undiverged_state().is_err(),
-                    "seed {seed}, later_count {later_count}, after {elapsed_ms} ms: {:?}",
-                    replica.get_status()
-                );
-                sleep(Duration::from_millis(1)).await;
-            }
+            check_refusal(cluster, 1).await;
             check_divergence(cluster, 1, &[0, 1, 2, 3, 4, 5]).await;
             repair_replica(cluster, 1).await;
+        });
+    }
+}
+
+/// The follower has not learned of the new leader's commits, so its history and its digest agree
+/// with those of node 1. It answers first.
+#[test]
+fn a_lagging_follower_does_not_confirm_a_forked_replica() {
+    for seed in 0..20 {
+        run_cluster(seed, async |cluster| {
+            lose_last_commit(cluster, Duration::from_millis(150)).await;
+            let leader = cluster.wait_for_leader().await.to_string();
+            cluster.simulation.network.set_added_latency(&leader, Duration::from_millis(60));
+            cluster.start_nodes(&[1]).await;
+            check_refusal(cluster, 1).await;
+            cluster.simulation.network.set_added_latency(&leader, Duration::ZERO);
+            check_divergence(cluster, 1, &[0, 1, 2, 3, 4, 5]).await;
         });
     }
 }

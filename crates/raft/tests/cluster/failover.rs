@@ -124,27 +124,36 @@ async fn count_elections_during_pauses(cluster: &Cluster, mean_pause: Duration) 
     get_term().await - start_term
 }
 
-#[test]
-fn frequent_pauses_of_all_nodes_cause_few_elections() {
-    // Pauses of 50 ms alone cause 1 to 7 elections, which is too few for a ratio.
-    for mean_pauses_ms in [&[50, 100][..], &[200]] {
-        let [fixed_count, extended_count] = [false, true].map(|is_extended| {
-            let counts =
-                itertools::iproduct!(0..5, mean_pauses_ms).map(|(seed, &mean_pause_ms)| {
-                    let mean_pause = Duration::from_millis(mean_pause_ms);
-                    run_cluster(seed, async |cluster| {
-                        cluster.max_timeout_extension *= u32::from(is_extended);
-                        cluster.start_nodes(&FOUNDERS).await;
-                        count_elections_during_pauses(cluster, mean_pause).await
-                    })
-                });
-            counts.sum::<u64>()
+/// Checks that the extension of the timeouts prevents three quarters of the elections.
+fn check_elections_during_pauses(mean_pause: Duration, seed_count: u64) {
+    let [fixed_count, extended_count] = [false, true].map(|is_extended| {
+        let counts = (0..seed_count).map(|seed| {
+            run_cluster(seed, async |cluster| {
+                cluster.max_timeout_extension *= u32::from(is_extended);
+                cluster.start_nodes(&FOUNDERS).await;
+                count_elections_during_pauses(cluster, mean_pause).await
+            })
         });
-        println!(
-            "{mean_pauses_ms:?} ms: {fixed_count} elections, or {extended_count} with the extension"
-        );
-        assert!(4 * extended_count <= fixed_count);
-    }
+        counts.sum::<u64>()
+    });
+    println!("{fixed_count} elections, or {extended_count} with the extension");
+    assert!(fixed_count >= 100, "{fixed_count} elections are too few for a ratio");
+    assert!(4 * extended_count <= fixed_count);
+}
+
+#[test]
+fn frequent_pauses_of_50_ms_cause_few_elections() {
+    check_elections_during_pauses(Duration::from_millis(50), 200);
+}
+
+#[test]
+fn frequent_pauses_of_100_ms_cause_few_elections() {
+    check_elections_during_pauses(Duration::from_millis(100), 40);
+}
+
+#[test]
+fn frequent_pauses_of_200_ms_cause_few_elections() {
+    check_elections_during_pauses(Duration::from_millis(200), 20);
 }
 
 #[test]

@@ -229,3 +229,32 @@ fn the_leader_of_a_site_that_fails_or_is_cut_off_is_replaced() {
         });
     }
 }
+
+/// Restarts node 3 while node 2 is down, cut off from it in one direction, or slow.
+async fn check_restart_beside_faulty_voter(cluster: &mut Cluster, fault_index: u64) {
+    cluster.cut_power(&[3]);
+    let network = cluster.simulation.network.clone();
+    match fault_index {
+        0 => cluster.cut_power(&[2]),
+        1 => network.set_link_blocked("2", "3", true),
+        2 => network.set_link_blocked("3", "2", true),
+        _ => network.set_added_latency("2", Duration::from_millis(1 << (fault_index + 2))),
+    }
+    cluster.start_nodes(&[3]).await;
+    sleep(Duration::from_millis(600)).await;
+    cluster.get_replica(3).require_undiverged_state().unwrap();
+}
+
+#[test]
+fn a_slow_or_silent_voter_delays_the_answers_of_a_restarted_one_by_under_600_ms() {
+    for (seed, fault_index) in iproduct!(0..3, 0..10) {
+        let check = async |cluster: &mut Cluster| {
+            check_restart_beside_faulty_voter(cluster, fault_index).await;
+        };
+        run_five_voters(seed, check);
+        run_cluster(seed, async |cluster| {
+            cluster.append_numbers(0..5).await;
+            check(cluster).await;
+        });
+    }
+}

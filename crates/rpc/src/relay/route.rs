@@ -22,7 +22,7 @@ use crate::{ClusterRouter, PoolOptions};
 const RELAYS_PER_GROUP: usize = 32;
 /// The delay after which another member is asked through the same relay.
 const PROBE_DELAY: Duration = Duration::from_millis(50);
-/// That delay is at least this multiple of the average latency through relays.
+/// The probe delay is at least this multiple of the average latency through relays.
 const LATENCY_FACTOR: u32 = 3;
 /// A longer latency counts as this one.
 const MAX_LATENCY_SAMPLE: Duration = Duration::from_millis(250);
@@ -36,6 +36,10 @@ const MAX_SILENT_PROBE_COUNT: u32 = 2;
 const EXTENDED_SILENT_PROBE_COUNT: u32 = 10;
 /// A relay that answers may still be unable to reach the leader, unless a call has succeeded.
 const MAX_DURATION_PER_RELAY: Duration = Duration::from_secs(3);
+/// The same limit for the first relay of a call, from an attempt at a leader that another member
+/// confirms. The limit is at least [`LEADER_TIMEOUT_FACTOR`] times the average latency.
+const MIN_LEADER_TIMEOUT: Duration = Duration::from_millis(700);
+const LEADER_TIMEOUT_FACTOR: u32 = 20;
 const MAX_RELAYS_PER_CALL: u32 = 4;
 
 pub(crate) type ChosenRelays = RwLock<FxHashMap<GroupId, ChosenRelay>>;
@@ -95,8 +99,7 @@ impl RelayRoute {
     }
 
     pub(crate) fn get_probe_delay(&self, router: &ClusterRouter) -> Duration {
-        let latency = router.chosen_relays().read().get(&self.group).map(|relay| relay.latency);
-        self.probe_delay.max(latency.unwrap_or_default() * LATENCY_FACTOR)
+        self.probe_delay.max(self.get_latency(router) * LATENCY_FACTOR)
     }
 
     pub(crate) fn record_success(&self, router: &ClusterRouter, latency: Duration) {
@@ -131,7 +134,24 @@ impl RelayRoute {
         }
         self.silent_probe_count < max_count
             && pool.get_failure(&self.address).is_none()
+            && !self.is_superseded(router)
             && Instant::now() < self.end_time.min(self.progress_time + MAX_DURATION_PER_RELAY)
+    }
+
+    /// Returns whether the client has left this relay, and a call has succeeded through the next.
+    pub(crate) fn is_superseded(&self, router: &ClusterRouter) -> bool {
+        (router.chosen_relays().read().get(&self.group))
+            .is_some_and(|relay| relay.address != self.address && relay.success_time.is_some())
+    }
+
+    /// `attempt_time` is the start of an unanswered attempt at a confirmed leader.
+    pub(crate) fn is_leader_silent(&self, router: &ClusterRouter, attempt_time: Instant) -> bool {
+        let timeout = MIN_LEADER_TIMEOUT.max(self.get_latency(router) * LEADER_TIMEOUT_FACTOR);
+        self.tried_relay_count == 1 && attempt_time.max(self.progress_time).elapsed() >= timeout
+    }
+
+    fn get_latency(&self, router: &ClusterRouter) -> Duration {
+        router.chosen_relays().read().get(&self.group).map_or(Duration::ZERO, |relay| relay.latency)
     }
 
     /// Later calls use the next relay even if this one continues directly.

@@ -13,7 +13,7 @@ use super::ServerOptions;
 
 /// At the limit, a new client replaces one that has sent no request for this long.
 const MIN_IDLE_DURATION: Duration = Duration::from_secs(10);
-/// That client is the longest idle of this many, which are taken in rotation.
+/// The replaced client is the longest idle of this many clients, which are taken in rotation.
 const CANDIDATE_COUNT: usize = 64;
 
 /// When a connection last sent a request.

@@ -30,6 +30,8 @@ struct GroupState {
     direct_request_count: usize,
     watch_count: usize,
     is_overloaded: bool,
+    /// The final answer of the leader, instead of a lease.
+    error: Option<Error>,
 }
 
 /// The members of the group have the first node IDs, and all nodes are relays.
@@ -65,7 +67,8 @@ async fn open_lease(group: Arc<Mutex<GroupState>>, node: NodeId, responder: Resp
         return responder.respond(Err(RpcError::Overloaded));
     }
     sleep(response_delay).await;
-    responder.respond(Ok(LeaseId(1)));
+    let error = group.lock().error.clone();
+    responder.respond(error.map_or(Ok(LeaseId(1)), |error| Err(error.into())));
 }
 
 async fn wait_for_leader(
@@ -341,6 +344,27 @@ fn the_requests_of_a_long_outage_do_not_grow_with_the_backlog() {
 }
 
 #[test]
+fn a_backlog_of_failing_calls_ends_as_soon_as_one_of_successful_calls() {
+    run_cluster(MEMBER_COUNT, async |cluster| {
+        let leader = cluster.group.lock().leader.take();
+        cluster.group.lock().error = Some(Error::new(ErrorKind::Conflict, "a final answer"));
+        let request = create_request();
+        let deadline = Instant::now() + Duration::from_secs(60);
+        let calls = (0..200).map(|_| cluster.client.call_group(GROUP, &request, deadline));
+        let end_outage = async {
+            sleep(Duration::from_secs(10)).await;
+            cluster.group.lock().leader = leader;
+            Instant::now()
+        };
+        let (results, end_time) = tokio::join!(futures::future::join_all(calls), end_outage);
+        assert!(end_time.elapsed() < Duration::from_millis(1100), "{:?}", end_time.elapsed());
+        for result in results {
+            assert_eq!(Error::from(result.unwrap_err()).kind, ErrorKind::Conflict);
+        }
+    });
+}
+
+#[test]
 fn a_relay_merges_the_watches_of_its_calls() {
     run_cluster(MIN_RELAY_NODE_COUNT, async |cluster| {
         cluster.group.lock().leader = None;
@@ -391,6 +415,44 @@ fn all_long_polls_reach_a_new_leader_although_it_answers_none() {
                 () = replace_leader => {}
             }
             assert_eq!(cluster.group.lock().leader_requests.len(), POLL_COUNT);
+        });
+    }
+}
+
+#[test]
+fn all_calls_leave_a_relay_that_is_cut_off_from_the_leader_alone() {
+    for interval in [20, 200, 600].map(Duration::from_millis) {
+        run_cluster(MIN_RELAY_NODE_COUNT, async |cluster| {
+            let relay = format!("node-{}.test", cluster.list_connected_nodes()[0]);
+            cluster.network.set_link_blocked(&relay, "node-0.test", true);
+            let calls = (0..50).map(async |index| {
+                sleep(interval * index).await;
+                cluster.measure_call().await
+            });
+            let durations = futures::future::join_all(calls).await;
+            let max_duration = *durations.iter().max().unwrap();
+            assert!(max_duration < Duration::from_millis(1200), "{interval:?}: {durations:?}");
+            assert_eq!(cluster.group.lock().direct_request_count, 0);
+        });
+    }
+}
+
+#[test]
+fn a_slow_leader_receives_no_more_duplicates_of_failing_calls_than_of_successful_ones() {
+    const CALL_COUNT: u32 = 500;
+    for error in [None, Some(Error::new(ErrorKind::Conflict, "a final answer"))] {
+        run_cluster(MIN_RELAY_NODE_COUNT, async |cluster| {
+            cluster.group.lock().response_delay = Duration::from_millis(1500);
+            cluster.group.lock().error = error.clone();
+            let calls = (0..CALL_COUNT).map(async |index| {
+                sleep(Duration::from_millis(20) * index).await;
+                let request = create_request();
+                let result = cluster.client.call_group(GROUP, &request, get_deadline()).await;
+                assert_eq!(result.err().map(Error::from), error);
+            });
+            futures::future::join_all(calls).await;
+            let request_count = cluster.group.lock().leader_requests.len() as u32;
+            assert!(request_count <= CALL_COUNT * 105 / 100, "{error:?}: {request_count} requests");
         });
     }
 }

@@ -216,7 +216,7 @@ mod tests {
     use super::*;
     use crate::{OpenMode, run_node_runtime};
 
-    /// It passes trivially without I/O accounting, or without a block device.
+    /// This test passes trivially without I/O accounting, or without a block device.
     #[test]
     fn the_submitting_thread_does_not_perform_a_direct_write() {
         let read_written_bytes = || {

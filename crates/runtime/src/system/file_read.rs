@@ -41,7 +41,7 @@ fn create_thread_permits() -> Arc<Semaphore> {
 pub struct DiskReadLimit {
     max_bytes: u32,
     permits: Arc<Semaphore>,
-    /// They replace [`READ_PERMITS`], so that a disk that hangs blocks no read of another disk.
+    /// These permits replace [`READ_PERMITS`], so that a disk that hangs blocks no read of another disk.
     thread_permits: Arc<Semaphore>,
 }
 
@@ -66,7 +66,7 @@ pub(super) struct LimitedFile {
 impl LimitedFile {
     /// Also disables the readahead of `file`.
     pub(super) fn new(file: &fs::File, limit: DiskReadLimit) -> io::Result<Self> {
-        let _ = fadvise(file, 0, None, Advice::Random);
+        disable_readahead(file);
         // Only files in memory support seals. Unlike `fstatfs`, the query cannot block.
         let is_on_tmpfs = fcntl_get_seals(file).is_ok();
         Ok(Self { limit, residency: PageResidency::new(file)?, is_on_tmpfs })
@@ -75,6 +75,10 @@ impl LimitedFile {
     pub(super) fn is_cached(&self, range: (u64, usize)) -> bool {
         self.is_on_tmpfs || self.residency.is_cached(range)
     }
+}
+
+pub(super) fn disable_readahead(file: &fs::File) {
+    let _ = fadvise(file, 0, None, Advice::Random);
 }
 
 async fn acquire_permit<'a>(

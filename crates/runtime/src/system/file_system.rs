@@ -193,6 +193,10 @@ impl File for LocalFile {
         limit.is_some() && file_read::append_cached(&self.file, limit, (offset, length), buffer)
     }
 
+    fn disable_readahead(&self) {
+        file_read::disable_readahead(&self.file);
+    }
+
     fn set_read_limit(&self, limit: &DiskReadLimit) -> io::Result<()> {
         let limited_file = LimitedFile::new(&self.file, limit.clone())?;
         self.read_limit.get_or_init(|| limited_file);

@@ -102,7 +102,7 @@ const LOG_GAUGES: &[Metric<LogGroupStatus>] = &[
     }),
 ];
 
-/// They exist only while the index grows.
+/// These gauges exist only while the index grows.
 const LOG_GROWTH_GAUGES: &[Metric<LogGroupStatus>] =
     &[("log_index_full_seconds", "Time until the index is full, at its recent growth", |status| {
         status.sealing.time_until_full.map_or(0, |time| time.as_secs())

@@ -8,9 +8,12 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use piecelog_proto::cluster::{ClusterMap, MIN_VOTER_COUNT, NodeState, compute_majority};
 use piecelog_proto::control::{
-    FinishVoterChange, GetGroupAssignment, GroupAssignment, VoterChange, WaitForReplicas,
+    FinishVoterChange, GetGroupAssignment, GroupAssignment, ReachesSuitableLeader, VoterChange,
+    WaitForReplicas,
 };
 use piecelog_proto::{GroupId, NodeId, RpcError};
 use piecelog_raft::{Replica, StateMachine};
@@ -23,6 +26,8 @@ use super::fetch_replica_status;
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 /// A leader ignores a transfer to a node that is behind at that moment.
 const TRANSFER_RETRY_DELAY: Duration = Duration::from_millis(50);
+/// A voter that takes longer to answer is no target for the leadership.
+const PROBE_TIMEOUT: Duration = Duration::from_millis(200);
 const CHANGE_POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(super) struct LeaderDuties<S: StateMachine> {
@@ -50,7 +55,9 @@ impl<S: StateMachine> LeaderDuties<S> {
         // Fewer remaining voters could not keep a leader.
         let voter_count =
             self.context.cluster_router.get_map().list_voters(self.replica.get_group()).len();
-        self.hand_over_leadership(compute_majority(voter_count)).await;
+        if self.list_other_voters().len() >= compute_majority(voter_count) {
+            self.transfer_leadership(&self.list_targets()).await;
+        }
     }
 
     async fn run_voter_changes(&self, term: u64) {
@@ -152,10 +159,8 @@ impl<S: StateMachine> LeaderDuties<S> {
         let mut maps = self.context.cluster_router.subscribe_map();
         let find_target = |map: &ClusterMap| {
             let preferred = map.raft_groups.get(&group)?[0];
-            let is_usable = map.is_node_up(preferred)
-                && map.nodes[&preferred].state == NodeState::Active
-                && map.may_lead(preferred)
-                && !map.is_node_excluded(preferred);
+            let is_usable = is_suitable_leader(map, preferred)
+                && map.nodes[&preferred].state == NodeState::Active;
             (is_usable && preferred != self.context.node_id).then_some(preferred)
         };
         loop {
@@ -184,20 +189,22 @@ impl<S: StateMachine> LeaderDuties<S> {
                 || map.is_node_excluded(node)
         };
         while maps.wait_for(is_unsuitable).await.is_ok() {
-            let _ = timeout(RETRY_DELAY, self.hand_over_leadership(1)).await;
+            let targets = self.select_reachable_targets().await;
+            let _ = timeout(RETRY_DELAY, self.transfer_leadership(&targets)).await;
             sleep(RETRY_DELAY).await;
         }
     }
 
-    /// Tries the other voters in turn. The first choice depends on the group, to spread the load.
-    /// It has no effect unless `min_target_count` of them are up.
-    async fn hand_over_leadership(&self, min_target_count: usize) {
-        let map = self.context.cluster_router.get_map();
-        let mut targets = self.replica.get_status().voters;
-        targets.retain(|&voter| voter != self.context.node_id && map.is_node_up(voter));
-        if targets.len() < min_target_count {
-            return;
-        }
+    fn list_other_voters(&self) -> Vec<NodeId> {
+        let (map, mut voters) =
+            (self.context.cluster_router.get_map(), self.replica.get_status().voters);
+        voters.retain(|&voter| voter != self.context.node_id && map.is_node_up(voter));
+        voters
+    }
+
+    /// Returns the other voters that are better leaders than this node, by the map alone.
+    fn list_targets(&self) -> Vec<NodeId> {
+        let (map, mut targets) = (self.context.cluster_router.get_map(), self.list_other_voters());
         targets.retain(|&voter| !map.is_node_excluded(voter));
         let is_selective =
             !map.may_lead(self.context.node_id) || targets.iter().any(|&voter| map.may_lead(voter));
@@ -205,6 +212,34 @@ impl<S: StateMachine> LeaderDuties<S> {
         if is_selective && !map.is_node_excluded(self.context.node_id) {
             targets.retain(|&voter| map.may_lead(voter));
         }
+        targets
+    }
+
+    /// Like [`Self::list_targets`]. While a site is excluded, the other may have failed too, which the map
+    /// shows only seconds later. The excluded site then leads, and not the node that breaks ties.
+    async fn select_reachable_targets(&self) -> Vec<NodeId> {
+        let (context, group) = (&self.context, self.replica.get_group());
+        let map = context.cluster_router.get_map();
+        if map.is_node_excluded(context.node_id) {
+            let request = ReachesSuitableLeader { group };
+            let reaches_leader = async |voter| {
+                let call = context.cluster_router.call_member(voter, &request, 2 * PROBE_TIMEOUT);
+                call.await == Ok(true)
+            };
+            return Vec::from_iter(find_first_node(self.list_targets(), reaches_leader).await);
+        }
+        if map.excluded_site.is_some()
+            && !map.may_lead(context.node_id)
+            && find_suitable_leader(context, group).await.is_none()
+        {
+            let voters = self.list_other_voters().into_iter();
+            return voters.filter(|&voter| map.is_node_excluded(voter)).collect();
+        }
+        self.list_targets()
+    }
+
+    /// Tries `targets` in turn. The first choice depends on the group, to spread the load.
+    async fn transfer_leadership(&self, targets: &[NodeId]) {
         let mut leadership = self.replica.watch_leadership();
         for &target in targets.iter().cycle().skip(self.replica.get_group().0.into()) {
             self.replica.transfer_leadership(target);
@@ -216,4 +251,38 @@ impl<S: StateMachine> LeaderDuties<S> {
             }
         }
     }
+}
+
+fn is_suitable_leader(map: &ClusterMap, node: NodeId) -> bool {
+    map.is_node_up(node) && map.may_lead(node) && !map.is_node_excluded(node)
+}
+
+/// Returns a suitable leader of `group` that is this node, or that answers it.
+pub(super) async fn find_suitable_leader(context: &NodeContext, group: GroupId) -> Option<NodeId> {
+    let map = context.cluster_router.get_map();
+    let mut voters = map.list_voters(group).to_vec();
+    voters.retain(|&voter| is_suitable_leader(&map, voter));
+    if voters.contains(&context.node_id) {
+        return Some(context.node_id);
+    }
+    let is_answering = async |voter| {
+        let Some(endpoint) = map.get_endpoint(voter) else { return false };
+        timeout(PROBE_TIMEOUT, context.probe_node(&endpoint)).await == Ok(Ok(()))
+    };
+    find_first_node(voters, is_answering).await
+}
+
+/// Evaluates `predicate` for all `nodes` concurrently, and returns the first for which it is true.
+async fn find_first_node<F: Future<Output = bool>>(
+    nodes: Vec<NodeId>,
+    predicate: impl Fn(NodeId) -> F,
+) -> Option<NodeId> {
+    let evaluate = |node| predicate(node).map(move |is_match| is_match.then_some(node));
+    let mut results = FuturesUnordered::from_iter(nodes.into_iter().map(evaluate));
+    while let Some(result) = results.next().await {
+        if result.is_some() {
+            return result;
+        }
+    }
+    None
 }

@@ -8,13 +8,14 @@ use piecelog_client::{
     Bytes, Client, ClientOptions, ErrorKind, File, TransactionMode, Version, VersionSelector,
 };
 use piecelog_proto::GroupId;
-use piecelog_proto::cluster::{NodeRoles, REPLICA_COUNT};
+use piecelog_proto::cluster::REPLICA_COUNT;
 use piecelog_proto::storage::GetStorageStatus;
 use piecelog_server::NodeOptions;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::fixture::{
-    TestCluster, create_spec, read_text, run_cluster, run_unstarted, wait_until_resolved,
+    TestCluster, assign_roles, create_spec, read_text, run_cluster, run_unstarted,
+    wait_until_resolved,
 };
 
 pub const LOG_NODE_COUNT: usize = 3;
@@ -27,9 +28,7 @@ pub fn run_split_cluster(
 ) {
     let node_count = LOG_NODE_COUNT + storage_node_count;
     let mut spec = create_spec(node_count);
-    for (index, node) in spec.nodes.iter_mut().enumerate() {
-        node.roles = NodeRoles { log: index < LOG_NODE_COUNT, storage: index >= LOG_NODE_COUNT };
-    }
+    assign_roles(&mut spec, LOG_NODE_COUNT);
     run_unstarted(1, spec, async |cluster| {
         cluster.start_nodes(0..node_count).await;
         cluster.wait_until_ready().await;

@@ -9,7 +9,7 @@ use piecelog_proto::cluster::NodeRoles;
 use piecelog_proto::publication::NewTag;
 use tokio::time::{Instant, sleep};
 
-use crate::fixture::{TestCluster, create_spec, run_unstarted};
+use crate::fixture::{TestCluster, assign_roles, create_spec, run_unstarted};
 
 const MAX_DURATION: Duration = Duration::from_secs(1);
 const DATA: &[u8] = &[7; 100_000];
@@ -163,9 +163,7 @@ fn a_pin_outlasts_a_long_partition_in_which_every_call_stays_fast() {
 fn measure_commit_with_paused_relays(first_data: &'static [u8]) -> Duration {
     // With 32 storage nodes, no log node is a relay.
     let (mut spec, mut duration) = (create_spec(35), Duration::MAX);
-    for (index, node) in spec.nodes.iter_mut().enumerate() {
-        node.roles = NodeRoles { log: index < 3, storage: index >= 3 };
-    }
+    assign_roles(&mut spec, 3);
     run_unstarted(1, spec, async |cluster| {
         cluster.start_nodes(0..35).await;
         cluster.wait_until_ready().await;

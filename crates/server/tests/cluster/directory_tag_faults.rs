@@ -280,10 +280,9 @@ fn a_recovery_keeps_earlier_tags_and_leaks_no_lost_or_removed_one() {
     }
 }
 
-/// Returns the errors of the reads of a tag that the root group has kept, while a recovery has rebuilt
-/// a log group from a replica that missed it.
-fn read_tag_after_missed_holds() -> Vec<ErrorKind> {
-    let mut errors = Vec::new();
+/// The root group keeps the tag, while a log group is rebuilt from a replica that missed it.
+#[test]
+fn a_recovery_keeps_the_files_of_a_tag_that_its_survivor_missed() {
     run_tag_scenario(1, 7, async |cluster, client| {
         for index in 0..FILE_COUNT {
             write_text(client, &format!("/run/{index}"), "data").await;
@@ -312,23 +311,7 @@ fn read_tag_after_missed_holds() -> Vec<ErrorKind> {
         }
         sleep(Duration::from_secs(5)).await;
         for index in 0..FILE_COUNT {
-            let result = read_path(&client, &format!("/run@missed/{index}")).await;
-            errors.extend(result.map(|text| assert_eq!(text, "data")).err());
+            assert_eq!(read_path(&client, &format!("/run@missed/{index}")).await.unwrap(), "data");
         }
     });
-    errors
-}
-
-#[test]
-fn a_file_that_a_recovery_has_taken_from_a_tag_gives_version_expired() {
-    let errors = read_tag_after_missed_holds();
-    assert!(errors.iter().all(|&kind| kind == ErrorKind::VersionExpired), "{errors:?}");
-}
-
-/// Known issue: nothing repeats the holds that the survivor has missed.
-#[test]
-#[should_panic(expected = "files of the tag are unreadable")]
-fn a_recovery_keeps_the_files_of_a_tag_that_its_survivor_missed() {
-    let errors = read_tag_after_missed_holds();
-    assert!(errors.is_empty(), "{} files of the tag are unreadable", errors.len());
 }

@@ -6,14 +6,13 @@ use std::time::Duration;
 use piecelog_admin::{collect_cluster_status, verify_path};
 use piecelog_client::{Client, File};
 use piecelog_proto::GroupId;
-use piecelog_proto::cluster::NodeRoles;
 use piecelog_proto::log::{Consistency, GetFileStatus, MinimumState};
 use piecelog_proto::reclamation::{GetPieceStates, ListDeadPieces};
 use piecelog_rpc::ClusterAccess;
 use piecelog_runtime::FileSystem;
 use tokio::time::{Instant, sleep};
 
-use crate::fixture::{TestCluster, create_spec, run_cluster, run_unstarted};
+use crate::fixture::{TestCluster, assign_roles, create_spec, run_cluster, run_unstarted};
 
 const LOG_NODE_COUNT: usize = 6;
 
@@ -26,9 +25,7 @@ fn run_with_diverged_voter(
     let mut spec = create_spec(LOG_NODE_COUNT + 3);
     (spec.settings.log_group_count, spec.settings.replacement_timeout) =
         (1, Duration::from_secs(3600));
-    for (index, node) in spec.nodes.iter_mut().enumerate() {
-        node.roles = NodeRoles { log: index < LOG_NODE_COUNT, storage: index >= LOG_NODE_COUNT };
-    }
+    assign_roles(&mut spec, LOG_NODE_COUNT);
     run_unstarted(1, spec, async |cluster| {
         cluster.start_nodes(0..LOG_NODE_COUNT + 3).await;
         let client = cluster.connect_client().await;

@@ -221,10 +221,6 @@ fn the_other_hall_leads_all_groups_within_a_second_and_no_voter_moves() {
                 assert_eq!(cluster.get_map().raft_groups, groups);
                 cluster.start_nodes(lost).await;
                 cluster.wait_until_ready().await;
-                // A hall that is still excluded would pass the leadership to the third site.
-                cluster
-                    .wait_for_map(|map| !map.is_node_excluded(cluster.get_node_id(lost[0])))
-                    .await;
             }
             assert_contents(cluster, &expected).await;
         });

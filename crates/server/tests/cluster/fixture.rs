@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use piecelog_client::{Client, ClientOptions, File};
-use piecelog_proto::cluster::ClusterMap;
+use piecelog_proto::cluster::{ClusterMap, NodeRoles};
 use piecelog_proto::consensus::{GetReplicaStatus, ReplicaStatus};
 use piecelog_proto::membership::{ChangeNode, NodeChange};
 use piecelog_proto::{GroupId, NodeId, Request, Result};
@@ -86,6 +86,13 @@ pub fn create_spec(node_count: usize) -> ClusterSpec {
     spec.settings.lease_timeout = Duration::from_secs(10);
     // TLS would draw on the randomness of the operating system.
     ClusterSpec { uses_tls: false, ..spec }
+}
+
+/// Gives the first `log_node_count` nodes only the log role, and the others only the storage role.
+pub fn assign_roles(spec: &mut ClusterSpec, log_node_count: usize) {
+    for (index, node) in spec.nodes.iter_mut().enumerate() {
+        node.roles = NodeRoles { log: index < log_node_count, storage: index >= log_node_count };
+    }
 }
 
 fn describe_node(index: usize) -> NodeConfig {

@@ -3,11 +3,13 @@
 use std::time::Duration;
 
 use piecelog_proto::GroupId;
-use piecelog_proto::cluster::{ClusterMap, NodeRoles, REPLICA_COUNT};
+use piecelog_proto::cluster::{ClusterMap, REPLICA_COUNT};
 use piecelog_proto::membership::NodeChange;
 use tokio::time::sleep;
 
-use crate::fixture::{change_node, create_spec, read_text, run_unstarted, wait_until_resolved};
+use crate::fixture::{
+    assign_roles, change_node, create_spec, read_text, run_unstarted, wait_until_resolved,
+};
 
 #[test]
 fn a_former_member_keeps_a_replica_until_its_group_confirms_the_removal() {
@@ -61,9 +63,7 @@ fn a_revived_membership_does_not_replace_the_recorded_voters() {
     const GROUP: GroupId = GroupId(1);
     let mut spec = create_spec(LOG_NODE_COUNT + 3);
     spec.settings.log_group_count = 1;
-    for (index, node) in spec.nodes.iter_mut().enumerate() {
-        node.roles = NodeRoles { log: index < LOG_NODE_COUNT, storage: index >= LOG_NODE_COUNT };
-    }
+    assign_roles(&mut spec, LOG_NODE_COUNT);
     run_unstarted(1, spec, async |cluster| {
         cluster.start_nodes(0..LOG_NODE_COUNT + 3).await;
         cluster.wait_until_ready().await;

@@ -5,18 +5,18 @@ use std::time::Duration;
 use futures::future::try_join_all;
 use piecelog_client::{Client, ClientOptions, File, Version, VersionSelector};
 use piecelog_proto::ErrorKind;
-use piecelog_proto::cluster::NodeRoles;
 use piecelog_proto::storage::{GetStorageStatus, StorageStatus};
 use tokio::time::{Instant, sleep};
 
 use crate::fixture::{
-    TestCluster, create_spec, read_text, run_cluster, run_unstarted, wait_until_resolved,
+    TestCluster, assign_roles, create_spec, read_text, run_cluster, run_unstarted,
+    wait_until_resolved,
 };
 
 const RECORD_BYTES: usize = 4096;
 const RECORDS_PER_PACK: usize = 64;
 
-async fn connect_writer(cluster: &TestCluster) -> Client {
+pub async fn connect_writer(cluster: &TestCluster) -> Client {
     let (environment, access) = (cluster.environment.clone(), cluster.configs.client.clone());
     Client::connect(environment, access, ClientOptions::default()).await.unwrap()
 }
@@ -68,9 +68,7 @@ fn small_writes_share_pieces_and_survive_the_loss_of_each_node() {
 #[test]
 fn small_writes_fail_while_no_pack_can_be_stored_and_none_is_lost() {
     let mut spec = create_spec(6);
-    for (index, node) in spec.nodes.iter_mut().enumerate() {
-        node.roles = NodeRoles { log: index < 3, storage: index >= 3 };
-    }
+    assign_roles(&mut spec, 3);
     run_unstarted(1, spec, async |cluster| {
         cluster.start_nodes(0..6).await;
         cluster.wait_until_ready().await;

@@ -4,10 +4,9 @@ use std::time::Duration;
 
 use futures::future::{join_all, try_join_all};
 use piecelog_client::{Client, File};
-use piecelog_proto::membership::SetClusterSettings;
 use piecelog_proto::{ErrorKind, GroupId};
 
-use crate::fixture::{TestCluster, call_root, run_cluster};
+use crate::fixture::{TestCluster, run_cluster};
 
 pub async fn find_root_leader(cluster: &TestCluster, client: &Client) -> usize {
     client.lookup("/").await.unwrap();
@@ -28,9 +27,11 @@ fn new_file_takes_the_retention_that_was_set_just_before() {
         for hours in 1..=5 {
             let leader = find_root_leader(cluster, client).await;
             cluster.cut_power(leader);
-            let mut settings = cluster.get_map().settings;
-            settings.retention.window = Duration::from_hours(hours);
-            call_root(client, SetClusterSettings { settings }).await.unwrap();
+            let window = Duration::from_hours(hours);
+            let update = piecelog_admin::update_settings(client, |settings| {
+                settings.retention.window = window
+            });
+            let settings = update.await.unwrap();
             for (_, file) in create_files(client, &format!("/{hours}")).await {
                 assert_eq!(file.get_retention().await, Ok(settings.retention));
             }

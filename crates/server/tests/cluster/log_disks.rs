@@ -3,12 +3,12 @@
 use std::time::Duration;
 
 use piecelog_proto::NodeId;
-use piecelog_proto::cluster::{ClusterMap, NodeRoles};
+use piecelog_proto::cluster::ClusterMap;
 use piecelog_proto::membership::NodeChange;
 use piecelog_sim_platform::DirectoryFault;
 use tokio::time::sleep;
 
-use crate::fixture::{TestCluster, change_node, create_spec, run_unstarted};
+use crate::fixture::{TestCluster, assign_roles, change_node, create_spec, run_unstarted};
 
 const STORAGE_NODE_COUNT: usize = 3;
 const REPLACEMENT_TIMEOUT: Duration = Duration::from_secs(20);
@@ -21,9 +21,7 @@ fn run_with_log_nodes(
     let node_count = log_node_count + STORAGE_NODE_COUNT;
     let mut spec = create_spec(node_count);
     (spec.settings.log_group_count, spec.settings.replacement_timeout) = (1, REPLACEMENT_TIMEOUT);
-    for (index, node) in spec.nodes.iter_mut().enumerate() {
-        node.roles = NodeRoles { log: index < log_node_count, storage: index >= log_node_count };
-    }
+    assign_roles(&mut spec, log_node_count);
     run_unstarted(1, spec, async |cluster| {
         cluster.start_nodes(0..node_count).await;
         cluster.wait_until_ready().await;

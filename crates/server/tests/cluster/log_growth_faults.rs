@@ -5,10 +5,11 @@ use std::time::Duration;
 use bytesize::ByteSize;
 use piecelog_admin::{Health, collect_cluster_status};
 use piecelog_proto::GroupId;
-use piecelog_proto::cluster::NodeRoles;
 use tokio::time::sleep;
 
-use crate::fixture::{TestCluster, create_spec, read_text, run_unstarted, wait_until_resolved};
+use crate::fixture::{
+    TestCluster, assign_roles, create_spec, read_text, run_unstarted, wait_until_resolved,
+};
 use crate::log_growth::{
     begin_formation, create_files, fill_index, list_groups, run_with_groups, wait_for_group_count,
     wait_for_no_pieces,
@@ -74,9 +75,7 @@ fn run_with_storage_nodes(scenario: impl AsyncFnOnce(&mut TestCluster)) {
     let mut spec = create_spec(6);
     spec.settings.log_group_count = 1;
     spec.settings.max_index_size = ByteSize::mib(1);
-    for (index, node) in spec.nodes.iter_mut().enumerate() {
-        node.roles = NodeRoles { log: index < 3, storage: index >= 3 };
-    }
+    assign_roles(&mut spec, 3);
     run_unstarted(1, spec, async |cluster| {
         cluster.max_log_group_count = 2;
         cluster.start_nodes(0..6).await;
@@ -177,9 +176,7 @@ fn two_of_five_survivors_from_before_the_addition_of_a_group_recover_the_cluster
         let mut spec = create_spec(8);
         (spec.settings.log_group_count, spec.settings.log_replicas) = (1, 5);
         spec.settings.max_index_size = ByteSize::mib(1);
-        for (index, node) in spec.nodes.iter_mut().enumerate() {
-            node.roles = NodeRoles { log: index < 5, storage: index >= 5 };
-        }
+        assign_roles(&mut spec, 5);
         run_unstarted(1, spec, async |cluster| {
             cluster.max_log_group_count = 2;
             cluster.start_nodes(0..8).await;

@@ -9,11 +9,8 @@ use piecelog_proto::log::{
     AcquirePin, CloseLease, GetLogStatus, LeaseHandle, LeaseSecret, OpenLease, RenewLease,
     RequestHeader, VersionSelector,
 };
-use piecelog_proto::membership::SetClusterSettings;
 use piecelog_proto::publication::{NewTag, RemoveTag};
-use piecelog_proto::{
-    ByteRange, ErrorKind, GroupId, LeaseId, Request, RpcError, Sequence, Version,
-};
+use piecelog_proto::{ByteRange, ErrorKind, LeaseId, Request, RpcError, Sequence, Version};
 use tokio::time::{Instant, sleep};
 
 use crate::fixture::{MAX_LEASE_COUNT, TestCluster, run_cluster, wait_until_resolved};
@@ -123,12 +120,11 @@ fn lowered_lease_timeout_ends_only_the_leases_of_silent_clients() {
     run_cluster(3, async |cluster, client| {
         let file = client.create("/file", false).await.unwrap();
         let lease_id = file.fetch_lease_id().await.unwrap();
-        let mut settings = client.router().get_map().settings;
-        settings.lease_timeout = Duration::from_secs(1);
-        let (administrator, request) =
-            (cluster.connect_client().await, SetClusterSettings { settings });
-        let deadline = Instant::now() + MOST_OF_LEASE_TIMEOUT;
-        administrator.router().call_group(GroupId::ROOT, &request, deadline).await.unwrap();
+        let (administrator, timeout) = (cluster.connect_client().await, Duration::from_secs(1));
+        let update = piecelog_admin::update_settings(&administrator, |settings| {
+            settings.lease_timeout = timeout
+        });
+        tokio::time::timeout(MOST_OF_LEASE_TIMEOUT, update).await.unwrap().unwrap();
         sleep(Duration::from_secs(25)).await;
         let silent_lease = open_lease(client, &file).await;
         sleep(Duration::from_secs(2)).await;

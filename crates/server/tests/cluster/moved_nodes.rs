@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use piecelog_admin::collect_cluster_status;
 use piecelog_proto::GroupId;
-use piecelog_proto::cluster::{ClusterMap, NodeRoles};
+use piecelog_proto::cluster::ClusterMap;
 use piecelog_proto::membership::NodeChange;
 use piecelog_runtime::FileSystem;
 use piecelog_runtime::control_file::{ControlValue, read_control_file, write_control_file};
@@ -12,7 +12,8 @@ use piecelog_server::ClusterSpec;
 use tokio::time::sleep;
 
 use crate::fixture::{
-    TestCluster, create_spec, read_text, run_cluster, run_unstarted, wait_until_resolved,
+    TestCluster, assign_roles, create_spec, read_text, run_cluster, run_unstarted,
+    wait_until_resolved,
 };
 
 /// Changes the port of a stopped node in its own configuration.
@@ -100,9 +101,7 @@ fn the_status_of_a_client_that_received_only_old_addresses_becomes_healthy() {
 #[test]
 fn the_root_hosts_find_each_other_through_seeds_without_the_log_role() {
     let mut spec = create_spec(6);
-    for (index, node) in spec.nodes.iter_mut().enumerate() {
-        node.roles = NodeRoles { log: index < 3, storage: index >= 3 };
-    }
+    assign_roles(&mut spec, 3);
     run_address_change(1, spec, async |cluster| {
         assert!(cluster.get_map().raft_groups[&GroupId::ROOT].contains(&cluster.get_node_id(0)));
         for index in 0..6 {

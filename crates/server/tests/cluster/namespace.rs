@@ -51,6 +51,23 @@ fn concurrent_creations_of_one_path_make_one_file() {
 }
 
 #[test]
+fn a_backlog_of_creations_ends_without_a_timeout_and_survives_root_leaders() {
+    const FILE_COUNT: u64 = 2000;
+    run_cluster(3, async |cluster, client| {
+        let create_files = async |directory: &str| {
+            let paths = Vec::from_iter((0..FILE_COUNT).map(|index| format!("{directory}/{index}")));
+            try_join_all(paths.iter().map(|path| client.create(path, false))).await.unwrap();
+        };
+        let start_time = Instant::now();
+        create_files("/first").await;
+        // A request that misses the end of its intent is repeated after 2 s.
+        assert!(start_time.elapsed() < Duration::from_secs(2), "{:?}", start_time.elapsed());
+        tokio::join!(create_files("/second"), fail_root_leaders(cluster, client));
+        wait_for_history_count(cluster, client, 1 + 2 * FILE_COUNT).await;
+    });
+}
+
+#[test]
 fn changes_apply_exactly_once_while_root_leaders_fail() {
     run_cluster(3, async |cluster, client| {
         let run_worker = async |worker: usize| {

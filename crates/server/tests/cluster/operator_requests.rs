@@ -6,15 +6,15 @@ use piecelog_admin::{
     create_token, fetch_settings, find_node, find_node_with_name, list_tokens, revoke_token,
     update_settings,
 };
-use piecelog_proto::cluster::NodeRoles;
-use piecelog_proto::membership::{AdminChange, ApplyAdminChange, NodeChange, RevokeToken};
+use piecelog_proto::membership::{AdminChange, ApplyAdminChange, NodeChange};
 use piecelog_proto::{ErrorKind, Role};
 use piecelog_rpc::ClusterAccess;
 use piecelog_sim_platform::DirectoryFault;
 use tokio::time::sleep;
 
 use crate::fixture::{
-    TestCluster, call_root, change_node, create_spec, read_text, run_cluster, run_unstarted,
+    TestCluster, assign_roles, call_root, change_node, create_spec, read_text, run_cluster,
+    run_unstarted,
 };
 
 /// Replaces the disks of the nodes 1 and 2, and recovers from node 0.
@@ -28,9 +28,7 @@ async fn recover_from_first_node(cluster: &mut TestCluster) {
 #[test]
 fn a_recovery_keeps_the_moves_and_revocations_that_the_survivor_missed() {
     let mut spec = create_spec(6);
-    for (index, node) in spec.nodes.iter_mut().enumerate() {
-        node.roles = NodeRoles { log: index < 3, storage: index >= 3 };
-    }
+    assign_roles(&mut spec, 3);
     run_unstarted(1, spec, async |cluster| {
         cluster.start_nodes(0..6).await;
         let client = cluster.connect_client().await;
@@ -150,7 +148,7 @@ fn concurrent_changes_of_different_settings_both_take_effect() {
 fn a_delayed_revocation_spares_a_later_token_of_the_same_name() {
     run_cluster(3, async |_, client| {
         create_token(client, "job".into(), Role::Reader, None).await.unwrap();
-        let change = AdminChange::Revocation(RevokeToken { name: "job".into() });
+        let change = AdminChange::Revocation { name: "job".into() };
         let mut delayed = ApplyAdminChange { revision: Default::default(), change };
         delayed.revision = call_root(client, delayed.clone()).await.unwrap().unwrap_err();
         revoke_token(client, "job".into()).await.unwrap();
@@ -188,9 +186,7 @@ fn a_recovery_finds_a_survivor_that_the_only_running_seed_does_not_know() {
 #[test]
 fn a_recovery_does_not_count_on_a_voter_that_was_removed() {
     let mut spec = create_spec(6);
-    for (index, node) in spec.nodes.iter_mut().enumerate() {
-        node.roles = NodeRoles { log: index < 3, storage: index >= 3 };
-    }
+    assign_roles(&mut spec, 3);
     run_unstarted(1, spec, async |cluster| {
         cluster.start_nodes(0..6).await;
         let client = cluster.connect_client().await;

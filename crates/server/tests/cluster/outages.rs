@@ -8,7 +8,6 @@ use piecelog_client::{Client, File};
 use piecelog_proto::gateway::AddTimedPin;
 use piecelog_proto::log::locks::{Lock, LockKind, LockMode, SetLock};
 use piecelog_proto::log::{RequestHeader, VersionSelector};
-use piecelog_proto::membership::SetClusterSettings;
 use piecelog_proto::namespace::HoldFiles;
 use piecelog_proto::publication::NewTag;
 use piecelog_proto::{ByteRange, ErrorKind, GroupId, Sequence, Version};
@@ -46,9 +45,10 @@ async fn stall_disks(cluster: &TestCluster) {
 }
 
 async fn set_lease_timeout(cluster: &TestCluster, seconds: u64) {
-    let mut settings = cluster.get_map().settings;
-    settings.lease_timeout = Duration::from_secs(seconds);
-    call_root(&cluster.connect_client().await, SetClusterSettings { settings }).await.unwrap();
+    let (client, timeout) = (cluster.connect_client().await, Duration::from_secs(seconds));
+    piecelog_admin::update_settings(&client, |settings| settings.lease_timeout = timeout)
+        .await
+        .unwrap();
     sleep(Duration::from_secs(2)).await;
 }
 

@@ -206,10 +206,11 @@ fn concurrent_writers_never_exceed_a_quota_while_nodes_fail() {
                                 .map(drop),
                         }
                     };
-                    match change_file.await.map_err(|error| error.kind) {
+                    let result = change_file.await;
+                    match result.as_ref().map_err(|error| error.kind) {
                         Err(ErrorKind::QuotaExceeded) => refusal_count += 1,
                         Ok(()) | Err(ErrorKind::NotFound | ErrorKind::AlreadyExists) => {}
-                        Err(kind) => panic!("seed {seed}: {path} has given {kind:?}"),
+                        Err(_) => panic!("seed {seed}: {path} has given {result:?}"),
                     }
                     sleep(Duration::from_millis(20)).await;
                 }
@@ -275,5 +276,67 @@ fn appends_of_all_log_groups_fill_a_quota_exactly_while_leaders_fail() {
             tokio::join!(join_all((0..16).map(run_writer)), fail_root_leaders(cluster, client));
         assert_eq!(counts.iter().sum::<u64>(), 1000);
         assert_eq!(measure_tree(client, "/q").await, (1_000_000, 16));
+    });
+}
+
+/// The short appends use the old allowance of their log group while a long one waits for a grant.
+#[test]
+fn appends_during_a_grant_do_not_exceed_a_quota() {
+    const MAX_BYTES: u64 = 20_000;
+    let mut spec = create_spec(3);
+    spec.settings.log_group_count = 1;
+    run_unstarted(0, spec, async |cluster| {
+        cluster.start_nodes(0..3).await;
+        cluster.wait_until_ready().await;
+        let client = &cluster.connect_client().await;
+        for long_length in (1000..MAX_BYTES as usize).step_by(1000) {
+            let directory = &format!("/q/{long_length}");
+            set_quota(client, directory, Some(MAX_BYTES), None).await;
+            let run_writer = async |length: usize| {
+                let file = client.create(&format!("{directory}/{length}"), false).await.unwrap();
+                loop {
+                    if let result @ Err(_) = file.append(vec![1; length].into()).await {
+                        break assert_exceeded(result);
+                    }
+                }
+            };
+            join_all([10, 50, 60, 70, long_length].map(run_writer)).await;
+            assert_eq!(measure_tree(client, directory).await, (MAX_BYTES, 5));
+        }
+    });
+}
+
+#[test]
+fn no_append_times_out_while_one_client_fills_several_quotas() {
+    fill_quotas(4);
+}
+
+#[test]
+#[should_panic(expected = "right: QuotaExceeded")]
+fn no_append_times_out_while_one_client_fills_many_quotas() {
+    fill_quotas(16);
+}
+
+/// Near a limit, each append needs its own grant, which another log group can take after 2 s.
+fn fill_quotas(quota_count: usize) {
+    run_cluster(3, async |cluster, client| {
+        for machine in &cluster.machines {
+            cluster.simulation.network.set_added_latency(machine.host(), Duration::from_millis(10));
+        }
+        let run_writer = async |path: String, length: usize| {
+            let file = client.create(&path, false).await.unwrap();
+            loop {
+                if let result @ Err(_) = file.append(vec![1; length].into()).await {
+                    break assert_exceeded(result);
+                }
+            }
+        };
+        let mut writers = Vec::new();
+        for index in 0..quota_count {
+            set_quota(client, &format!("/{index}"), Some(50_000), None).await;
+            let lengths = [300, 1000, 1100, 3000, 3100, 9000];
+            writers.extend(lengths.map(|length| run_writer(format!("/{index}/{length}"), length)));
+        }
+        join_all(writers).await;
     });
 }

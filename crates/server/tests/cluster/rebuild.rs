@@ -143,10 +143,6 @@ fn the_data_of_a_wiped_node_is_copied_once() {
 fn groups_that_have_lost_two_members_are_rebuilt_first() {
     run_with_data(12, async |cluster, client| {
         let old_map = cluster.get_map();
-        let mut lost_bytes = 0;
-        for index in [FIRST_STORAGE_INDEX, FIRST_STORAGE_INDEX + 1] {
-            lost_bytes += fetch_piece_bytes(client, cluster.get_node_id(index)).await;
-        }
         let nodes =
             lose_nodes(cluster, client, &[FIRST_STORAGE_INDEX, FIRST_STORAGE_INDEX + 1]).await;
         let measure_duration = async |lost_count| {
@@ -160,10 +156,7 @@ fn groups_that_have_lost_two_members_are_rebuilt_first() {
                 let mut holders = ids.iter().flat_map(|id| map.storage_groups[id].list_holders());
                 holders.all(|holder| !nodes.contains(&holder))
             };
-            while !is_rebuilt(&cluster.get_map()) {
-                assert!(start_time.elapsed() < compute_repair_duration(lost_bytes) * 2 / 3);
-                sleep(Duration::from_millis(100)).await;
-            }
+            cluster.wait_for_map(is_rebuilt).await;
             start_time.elapsed()
         };
         let (two_lost, one_lost) = tokio::join!(measure_duration(2), measure_duration(1));

@@ -4,12 +4,12 @@ use std::time::Duration;
 
 use piecelog_admin::list_tokens;
 use piecelog_client::Client;
-use piecelog_proto::cluster::NodeRoles;
 use piecelog_proto::{ErrorKind, Role};
 use tokio::time::sleep;
 
 use crate::fixture::{
-    TestCluster, create_spec, read_text, run_cluster, run_unstarted, wait_until_resolved,
+    TestCluster, assign_roles, create_spec, read_text, run_cluster, run_unstarted,
+    wait_until_resolved,
 };
 use crate::log_service::create_tag;
 use crate::namespace::wait_for_history_count;
@@ -83,9 +83,7 @@ fn each_group_is_recovered_by_its_own_survivor() {
 #[test]
 fn a_survivor_keeps_a_tag_that_was_compacted_in_its_absence() {
     let mut spec = create_spec(6);
-    for (index, node) in spec.nodes.iter_mut().enumerate() {
-        node.roles = NodeRoles { log: index < 3, storage: index >= 3 };
-    }
+    assign_roles(&mut spec, 3);
     run_unstarted(1, spec, async |cluster| {
         cluster.start_nodes(0..6).await;
         let client = cluster.connect_client().await;
@@ -239,12 +237,14 @@ pub async fn wait_until_fully_redundant(client: &Client) {
 }
 
 /// Runs `test` while the only running log node is a volume snapshot of a sole voter, from before
-/// "/file" got 100,000 bytes of 1.
-fn run_with_copy_of_sole_voter(test: impl AsyncFnOnce(&mut TestCluster) + 'static) {
+/// "/file" got 100,000 bytes of 1, and "/later" was created. The storage nodes from index
+/// `stopped_node_count` on keep running.
+fn run_with_copy_of_sole_voter(
+    stopped_node_count: usize,
+    test: impl AsyncFnOnce(&mut TestCluster) + 'static,
+) {
     let mut spec = create_spec(6);
-    for (index, node) in spec.nodes.iter_mut().enumerate() {
-        node.roles = NodeRoles { log: index < 3, storage: index >= 3 };
-    }
+    assign_roles(&mut spec, 3);
     run_unstarted(1, spec, async |cluster| {
         cluster.start_nodes(0..6).await;
         cluster.connect_client().await.create("/file", false).await.unwrap();
@@ -260,8 +260,9 @@ fn run_with_copy_of_sole_voter(test: impl AsyncFnOnce(&mut TestCluster) + 'stati
         wait_until_fully_redundant(&client).await;
         let file = client.open("/file").await.unwrap();
         file.append(vec![1; 100_000].into()).await.unwrap();
+        client.create_directory("/later", false).await.unwrap();
 
-        (0..3).for_each(|index| cluster.cut_power(index));
+        (0..stopped_node_count).for_each(|index| cluster.cut_power(index));
         cluster.machines[0].disk().restore_device(image);
         cluster.start_nodes([0]).await;
         sleep(Duration::from_secs(120)).await;
@@ -269,11 +270,10 @@ fn run_with_copy_of_sole_voter(test: impl AsyncFnOnce(&mut TestCluster) + 'stati
     });
 }
 
-/// Known issue: nothing on the disk of the copy shows that the group has grown.
+/// The maps of the storage nodes show that the group has grown.
 #[test]
-#[should_panic(expected = "the copy serves an old version")]
 fn a_block_level_copy_of_a_sole_voter_serves_no_old_version() {
-    run_with_copy_of_sole_voter(async |cluster| {
+    run_with_copy_of_sole_voter(3, async |cluster| {
         let client = cluster.connect_client().await;
         if let Ok(status) = async { client.open("/file").await?.stat().await }.await {
             assert_eq!(status.size, 100_000, "the copy serves an old version");
@@ -281,9 +281,27 @@ fn a_block_level_copy_of_a_sole_voter_serves_no_old_version() {
     });
 }
 
+async fn check_later_directory(cluster: &mut TestCluster) {
+    let result = cluster.connect_client().await.lookup("/later").await;
+    let kind = result.err().map(|error| error.kind);
+    assert_ne!(kind, Some(ErrorKind::NotFound), "the copy serves an old namespace");
+}
+
+#[test]
+fn a_block_level_copy_of_a_sole_voter_serves_no_old_namespace() {
+    run_with_copy_of_sole_voter(3, check_later_directory);
+}
+
+/// Known issue: nothing on the disk of the copy shows that the root group has grown.
+#[test]
+#[should_panic(expected = "the copy serves an old namespace")]
+fn a_block_level_copy_of_a_sole_voter_that_runs_alone_serves_no_old_namespace() {
+    run_with_copy_of_sole_voter(6, check_later_directory);
+}
+
 #[test]
 fn a_block_level_copy_of_a_sole_voter_causes_no_deletion() {
-    run_with_copy_of_sole_voter(async |cluster| {
+    run_with_copy_of_sole_voter(3, async |cluster| {
         cluster.cut_power(0);
         cluster.start_nodes(1..3).await;
         let snapshot = cluster.connect_client().await.pin("/file").await.unwrap();
@@ -298,9 +316,7 @@ fn a_block_level_copy_of_a_sole_voter_causes_no_deletion() {
 #[should_panic(expected = "the lost piece remains")]
 fn a_repeated_recovery_reclaims_the_pieces_of_two_lost_epochs() {
     let mut spec = create_spec(6);
-    for (index, node) in spec.nodes.iter_mut().enumerate() {
-        node.roles = NodeRoles { log: index < 3, storage: index >= 3 };
-    }
+    assign_roles(&mut spec, 3);
     run_unstarted(1, spec, async |cluster| {
         cluster.start_nodes(0..6).await;
         cluster.connect_client().await.create("/file", false).await.unwrap();

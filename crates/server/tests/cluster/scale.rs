@@ -4,10 +4,9 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use piecelog_client::File;
-use piecelog_proto::cluster::NodeRoles;
 use tokio::time::{Instant, sleep};
 
-use crate::fixture::{TestCluster, create_spec, run_unstarted};
+use crate::fixture::{TestCluster, assign_roles, create_spec, run_unstarted};
 use crate::monitoring::fetch_page;
 
 const LOG_NODE_COUNT: usize = 6;
@@ -59,9 +58,7 @@ async fn write_records(files: &[File], first_value: usize) {
 /// Returns the bytes per node of the phases that must not grow, with as many clients as nodes.
 fn measure_traffic(node_count: usize) -> Vec<u64> {
     let mut spec = create_spec(node_count);
-    for (index, node) in spec.nodes.iter_mut().enumerate() {
-        node.roles = NodeRoles { log: index < LOG_NODE_COUNT, storage: index >= LOG_NODE_COUNT };
-    }
+    assign_roles(&mut spec, LOG_NODE_COUNT);
     let (mut costs, mut files) = (Vec::new(), Vec::new());
     let wait_for_phase = async || sleep(Duration::from_secs(PHASE_SECONDS as u64)).await;
     run_unstarted(1, spec, async |cluster| {

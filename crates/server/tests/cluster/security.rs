@@ -5,7 +5,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use piecelog_admin::{list_tokens, revoke_token};
 use piecelog_client::Client;
-use piecelog_proto::membership::{CreateToken, ListTokens, RevokeToken};
+use piecelog_proto::membership::{CreateToken, ListTokens};
 use piecelog_proto::{ErrorKind, Result, Role};
 use piecelog_rpc::{CertificateAuthority, ClusterAccess, ServerOptions};
 use piecelog_server::{ClusterSpec, NodeConfig};
@@ -37,7 +37,7 @@ fn expiry_and_revocation_end_open_connections_and_survive_a_restart() {
             let file = client.create("/file", true).await.unwrap();
             file.write(0, "data".into()).await.unwrap();
             if lifetime.is_none() {
-                call_root(admin, RevokeToken { name: name.into() }).await.unwrap();
+                piecelog_admin::revoke_token(admin, name.into()).await.unwrap();
             }
             sleep(Duration::from_secs(4)).await;
             assert_eq!(read_text(&file).await.unwrap_err().kind, ErrorKind::PermissionDenied);

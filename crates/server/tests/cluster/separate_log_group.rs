@@ -177,9 +177,9 @@ fn a_wait_fails_for_a_number_that_a_recovery_has_skipped() {
     });
 }
 
-/// Runs `repair` after all but the last step of a recovery, whose survivor has missed a removal.
-/// It gets the ID of a running node. Afterwards, only the removed file must be gone.
-fn check_late_repair(repair: impl AsyncFnOnce(&Client, NodeId)) {
+/// The command ends before its last step, and the survivor has missed a removal.
+#[test]
+fn an_interrupted_recovery_deletes_only_the_removed_files() {
     run_with_separate_log_group(async |cluster, client, log_indexes| {
         let mut files = Vec::new();
         for path in ["/linked", "/removed", "/held"] {
@@ -197,43 +197,13 @@ fn check_late_repair(repair: impl AsyncFnOnce(&Client, NodeId)) {
         let deadline = Instant::now() + Duration::from_secs(60);
         let request = RecoverGroups { lost_nodes, is_root: false };
         client.router().call_node(&endpoint, &request, deadline).await.unwrap();
+        call_root(&client, build_hold(1, &[&files[2]])).await.unwrap();
+        client.remove("/held").await.unwrap();
         for &node in &request.lost_nodes {
             change_node(&client, node, NodeChange::DeclareLost).await.unwrap();
         }
-        files[1].stat().await.unwrap();
-        call_root(&client, build_hold(1, &[&files[2]])).await.unwrap();
-        client.remove("/held").await.unwrap();
-
-        // The repair can take longer than the timeout of the hold.
-        let renew_hold = async {
-            loop {
-                sleep(Duration::from_secs(2)).await;
-                call_root(&client, build_hold(1, &[&files[2]])).await.unwrap();
-            }
-        };
-        tokio::select! {
-            biased;
-            () = repair(&client, survivor) => {}
-            () = renew_hold => {}
-        }
-        assert!(files[1].stat().await.is_err(), "the removed file remains");
+        assert_eq!(files[1].stat().await.unwrap_err().kind, ErrorKind::NotFound);
         files[0].stat().await.unwrap();
         files[2].stat().await.unwrap();
-    });
-}
-
-#[test]
-fn a_recovery_that_names_a_forgotten_node_deletes_the_removed_files() {
-    check_late_repair(async |client, _| {
-        let result = piecelog_admin::recover_groups(client, &["forgotten".to_owned()]).await;
-        assert_eq!(result.unwrap_err().kind, ErrorKind::NotFound);
-    });
-}
-
-#[test]
-fn a_recovery_that_names_a_running_node_deletes_the_removed_files() {
-    check_late_repair(async |client, node| {
-        let error = piecelog_admin::recover_groups(client, &[node.to_string()]).await.unwrap_err();
-        assert!(error.message.contains("so it is not lost"), "{error}");
     });
 }

@@ -11,13 +11,15 @@ use piecelog_proto::membership::NodeChange;
 use piecelog_proto::storage::StorageStatus;
 use piecelog_rpc::ClusterAccess;
 use piecelog_server::ClusterSpec;
+use piecelog_sim_platform::DirectoryFault;
 use tokio::time::{Instant, sleep};
 
 use crate::fixture::{TestCluster, change_node, create_spec, run_unstarted, wait_until_resolved};
+use crate::recovery::list_node_ids;
 
 const SITES: [&str; 3] = ["hall-a", "hall-b", "site-c"];
-const PIECE_BYTES: usize = 1 << 17;
-const BATCH_BYTES: usize = 16 * PIECE_BYTES;
+pub const PIECE_BYTES: usize = 1 << 17;
+pub const BATCH_BYTES: usize = 16 * PIECE_BYTES;
 
 fn get_site(index: usize) -> &'static str {
     if index < 3 { SITES[index] } else { SITES[(index - 3) % 2] }
@@ -27,19 +29,19 @@ fn list_site_indexes(cluster: &TestCluster, site: &str) -> Vec<usize> {
     (0..cluster.configs.nodes.len()).filter(|&index| get_site(index) == site).collect()
 }
 
-fn create_content(byte_count: usize) -> Bytes {
+pub fn create_content(byte_count: usize) -> Bytes {
     (0..byte_count).map(|index| (index % 251) as u8).collect()
 }
 
 /// Appends the batch with the number `index` of the content, in several pieces.
-async fn append_batch(file: &File, index: usize) {
+pub async fn append_batch(file: &File, index: usize) {
     for data in create_content((index + 1) * BATCH_BYTES)[index * BATCH_BYTES..].chunks(PIECE_BYTES)
     {
         file.append(Bytes::copy_from_slice(data)).await.unwrap();
     }
 }
 
-async fn assert_content(client: &Client, batch_count: usize) {
+pub async fn assert_content(client: &Client, batch_count: usize) {
     let data = client.open("/grid").await.unwrap().read(0, u32::MAX.into()).await.unwrap().data;
     assert!(data == create_content(batch_count * BATCH_BYTES));
 }
@@ -54,7 +56,7 @@ fn run_halls(
     run_spec(create_hall_spec(storage_count, has_sites), scenario);
 }
 
-fn create_hall_spec(storage_count: usize, has_sites: bool) -> ClusterSpec {
+pub fn create_hall_spec(storage_count: usize, has_sites: bool) -> ClusterSpec {
     let mut spec = create_spec(3 + 2 * storage_count);
     spec.settings.log_group_count = 2;
     for (index, node) in spec.nodes.iter_mut().enumerate() {
@@ -67,7 +69,7 @@ fn create_hall_spec(storage_count: usize, has_sites: bool) -> ClusterSpec {
     spec
 }
 
-fn run_spec(spec: ClusterSpec, scenario: impl AsyncFnOnce(&mut TestCluster, &Client, &File)) {
+pub fn run_spec(spec: ClusterSpec, scenario: impl AsyncFnOnce(&mut TestCluster, &Client, &File)) {
     run_unstarted(1, spec, async |cluster| {
         cluster.start_nodes(0..cluster.configs.nodes.len()).await;
         cluster.wait_until_ready().await;
@@ -79,7 +81,7 @@ fn run_spec(spec: ClusterSpec, scenario: impl AsyncFnOnce(&mut TestCluster, &Cli
     });
 }
 
-async fn wait_for_status(
+pub async fn wait_for_status(
     client: &Client,
     condition: impl Fn(&ClusterStatus) -> bool,
 ) -> ClusterStatus {
@@ -91,7 +93,7 @@ async fn wait_for_status(
     collect_cluster_status(client).await
 }
 
-async fn wait_until_redundant(client: &Client) -> ClusterStatus {
+pub async fn wait_until_redundant(client: &Client) -> ClusterStatus {
     wait_until_resolved(async || {
         let report = verify_path(client, "/", |_| {}).await.unwrap();
         (report.pending_piece_count > 0 || !report.is_success()).then(|| format!("{report:?}"))
@@ -147,20 +149,7 @@ fn large_pieces_take_three_times_their_size_and_readers_use_their_own_site() {
 }
 
 #[test]
-fn a_returning_hall_copies_what_it_missed_and_counts_only_afterwards() {
-    measure_excess_repair_bytes();
-}
-
-#[test]
-#[should_panic(expected = "bytes more than the hall has missed")]
-fn a_returning_hall_copies_only_what_it_missed() {
-    let byte_count = measure_excess_repair_bytes();
-    assert!(byte_count <= BATCH_BYTES / 2, "{byte_count} bytes more than the hall has missed");
-}
-
-/// Checks the return of a hall, and returns how much more repair has written than the hall missed.
-fn measure_excess_repair_bytes() -> usize {
-    let mut excess_bytes = 0;
+fn a_returning_hall_copies_only_what_it_missed_and_counts_only_afterwards() {
     run_halls(3, true, async |cluster, client, file| {
         let old_map = cluster.get_map();
         cut_site_power(cluster, "hall-a");
@@ -202,8 +191,9 @@ fn measure_excess_repair_bytes() -> usize {
             let repairs = writes.filter(|&(cause, _)| cause == WriteCause::Repair);
             copied_bytes += repairs.map(|(_, byte_count)| byte_count as usize).sum::<usize>();
         }
-        assert!(copied_bytes >= missed_bytes, "{copied_bytes}");
-        excess_bytes = copied_bytes - missed_bytes;
+        // The pieces of the two failed attempts may have been copied too.
+        let expected_range = missed_bytes..=missed_bytes + 2 * PIECE_BYTES * 3 / 2;
+        assert!(expected_range.contains(&copied_bytes), "{copied_bytes} for {missed_bytes}");
         for (id, group) in &old_map.storage_groups {
             assert_eq!(cluster.get_map().storage_groups[id].current.members, group.current.members);
         }
@@ -211,7 +201,6 @@ fn measure_excess_repair_bytes() -> usize {
         append_batch(file, 9).await;
         assert_content(client, 10).await;
     });
-    excess_bytes
 }
 
 #[test]
@@ -378,4 +367,61 @@ fn the_destruction_of_the_only_complete_hall_is_reported() {
         );
         append_batch(file, 12).await;
     });
+}
+
+#[test]
+fn a_returning_hall_is_incomplete_while_its_repairs_are_not_durable() {
+    for storage_count in [2, 3] {
+        for fault in [DirectoryFault::HungWrites, DirectoryFault::ReadOnly] {
+            run_halls(storage_count, true, async |cluster, client, file| {
+                cut_site_power(cluster, "hall-a");
+                for index in 1..5 {
+                    append_batch(file, index).await;
+                }
+                start_site(cluster, "hall-a").await;
+                cluster.wait_for_map(|map| map.excluded_site.is_none()).await;
+                let set_fault = |cluster: &TestCluster, fault: Option<DirectoryFault>| {
+                    for &index in &list_site_indexes(cluster, "hall-a")[1..] {
+                        let disk = cluster.machines[index].disk();
+                        disk.set_directory_fault(fault.map(|fault| ("/".into(), fault)));
+                    }
+                };
+                set_fault(cluster, Some(fault));
+                // Without the fault, the hall would need less than half of this time.
+                sleep(Duration::from_secs(120)).await;
+                assert!(cluster.get_map().is_site_incomplete("hall-a"));
+
+                cut_site_power(cluster, "hall-a");
+                set_fault(cluster, None);
+                start_site(cluster, "hall-a").await;
+                cluster.wait_for_map(|map| !map.is_site_incomplete("hall-a")).await;
+                cut_site_power(cluster, "hall-b");
+                assert_content(client, 5).await;
+            });
+        }
+    }
+}
+
+#[test]
+fn a_recovery_during_an_exclusion_keeps_the_writes_of_the_remaining_hall() {
+    for storage_count in [2, 3] {
+        run_halls(storage_count, true, async |cluster, _, file| {
+            let lost_nodes = list_node_ids(cluster, &[0, 2]);
+            cut_site_power(cluster, "hall-a");
+            append_batch(file, 1).await;
+            sleep(Duration::from_secs(1)).await;
+            [0, 2].into_iter().for_each(|index| cluster.wipe_node(index));
+            let client = cluster.connect_client().await;
+            cluster.recover_groups(&client, &lost_nodes).await;
+            start_site(cluster, "site-c").await;
+            let client = &cluster.connect_client().await;
+            assert!(cluster.get_map().is_only_complete_site("hall-b"));
+            append_batch(&client.open("/grid").await.unwrap(), 2).await;
+
+            start_site(cluster, "hall-a").await;
+            wait_until_redundant(client).await;
+            cut_site_power(cluster, "hall-b");
+            assert_content(client, 3).await;
+        });
+    }
 }

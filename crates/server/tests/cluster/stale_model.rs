@@ -143,7 +143,9 @@ impl Run {
     async fn inject_faults(&self, cluster: &mut TestCluster, rng: &mut SmallRng) {
         let map = cluster.get_map();
         let node_ids = Vec::from_iter((0..NODE_COUNT).map(|index| cluster.get_node_id(index)));
-        for _ in 0..6 {
+        // An outage that interrupts a rename permits no read of the path, so six may cover none.
+        let lacks_reads = || self.minority_read_counts.iter().any(|count| count.get() == 0);
+        for _ in (0..24).take_while(|&index| index < 6 || lacks_reads()) {
             let hosts = &map.raft_groups[&GroupId(rng.random_range(0..3))];
             let mut indexes =
                 Vec::from_iter((0..NODE_COUNT).filter(|&i| hosts.contains(&node_ids[i])));

@@ -4,11 +4,10 @@ use std::time::Duration;
 
 use piecelog_admin::{ClusterStatus, Health, collect_cluster_status};
 use piecelog_client::Client;
-use piecelog_proto::cluster::NodeRoles;
 use piecelog_sim_platform::DirectoryFault;
 use tokio::time::{Instant, sleep};
 
-use crate::fixture::{TestCluster, create_spec, run_unstarted, wait_until_resolved};
+use crate::fixture::{TestCluster, assign_roles, create_spec, run_unstarted, wait_until_resolved};
 use crate::monitoring::fetch_page;
 
 const LOG_NODE_COUNT: usize = 3;
@@ -20,9 +19,7 @@ fn run_with_separate_roles(
 ) {
     let node_count = LOG_NODE_COUNT + storage_node_count;
     let mut spec = create_spec(node_count);
-    for (index, node) in spec.nodes.iter_mut().enumerate() {
-        node.roles = NodeRoles { log: index < LOG_NODE_COUNT, storage: index >= LOG_NODE_COUNT };
-    }
+    assign_roles(&mut spec, LOG_NODE_COUNT);
     run_unstarted(1, spec, async |cluster| {
         cluster.start_nodes(0..node_count).await;
         cluster.wait_until_ready().await;

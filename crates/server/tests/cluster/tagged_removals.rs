@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use piecelog_client::{Client, NewTag, QuotaLimits, TrashPolicy, VersionSelector};
+use piecelog_proto::namespace::{Location, NamespaceChange};
 use piecelog_proto::{ErrorKind, Version};
 use tokio::time::sleep;
 
@@ -43,6 +44,86 @@ fn a_restore_moves_the_untagged_files_that_it_removes_to_the_trash() {
         for name in ["added/file", "replaced"] {
             assert_eq!(read_path(client, &format!("/later/{name}")).await.unwrap(), name);
         }
+    });
+}
+
+#[test]
+fn a_former_path_of_a_tag_is_never_absent() {
+    run_tag_scenario(1, 3, async |cluster, client| {
+        let mut versions = Vec::new();
+        for directory in ["/removed/run", "/renamed/run", "/live/run", "/swapped/run", "/file"] {
+            write_text(client, &format!("{directory}/grid"), "data").await;
+            versions.push(client.add_directory_tag(directory, create_tag("step")).await.unwrap());
+            if directory != "/live/run" {
+                client.remove_directory_tag(directory, "step").await.unwrap();
+            }
+        }
+        client.remove_tree("/removed").await.unwrap();
+        client.rename("/renamed", "/second", false).await.unwrap();
+        client.rename("/second/run", "/third", false).await.unwrap();
+        client.rename("/live/run", "/published", false).await.unwrap();
+        client.create_directory("/other", false).await.unwrap();
+        let [source, target] = ["/other", "/swapped"].map(|path| Location::parse(path).unwrap());
+        client.change_namespace(NamespaceChange::Exchange { source, target }).await.unwrap();
+        (0..3).for_each(|index| cluster.cut_power(index));
+        cluster.start_nodes(0..3).await;
+        for (index, directory) in [
+            (0, "/removed/run"),
+            (1, "/renamed/run"),
+            (1, "/second/run"),
+            (1, "/third"),
+            (2, "/live/run"),
+            (3, "/swapped/run"),
+            (3, "/other/run"),
+        ] {
+            for selector in ["step", "st*", &versions[index].to_string()] {
+                let path = format!("{directory}@{selector}/grid");
+                assert_eq!(
+                    read_path(client, &path).await,
+                    Err(ErrorKind::VersionExpired),
+                    "{path}"
+                );
+            }
+            for selector in ["next", "n*", &versions[4].to_string()] {
+                let path = format!("{directory}@{selector}/grid");
+                assert_eq!(client.lookup(&path).await.unwrap_err().kind, ErrorKind::NotFound);
+                let error = read_path(client, &path).await.unwrap_err();
+                assert!(
+                    matches!(error, ErrorKind::NotFound | ErrorKind::VersionNotFound),
+                    "{path}"
+                );
+            }
+        }
+        assert_eq!(read_path(client, "/published@step/grid").await.unwrap(), "data");
+
+        client.remove_tree("/file").await.unwrap();
+        write_text(client, "/file", "file").await;
+        client.add_tag("/file", create_tag("step")).await.unwrap();
+        assert!(client.find_tagged_path("/file@step").await.unwrap().is_none());
+        assert_eq!(read_path(client, "/file@step/grid").await, Err(ErrorKind::VersionExpired));
+        client.open("/file").await.unwrap().remove_tag("step").await.unwrap();
+    });
+}
+
+#[test]
+#[should_panic(expected = "the former path through the link looks absent")]
+fn a_former_path_of_a_tag_through_a_symbolic_link_is_never_absent() {
+    run_tag_scenario(1, 3, async |_, client| {
+        write_text(client, "/run7/grid", "data").await;
+        client.create_directory("/run8", false).await.unwrap();
+        let version = client.add_directory_tag("/run7", create_tag("step")).await.unwrap();
+        client.create_symbolic_link("run7", "/latest").await.unwrap();
+        let path = format!("/latest@{version}/grid");
+        assert_eq!(read_path(client, &path).await.unwrap(), "data");
+
+        client.create_symbolic_link("run8", "/next").await.unwrap();
+        client.rename("/next", "/latest", true).await.unwrap();
+        let error_kind = read_path(client, &path).await.unwrap_err();
+        assert_eq!(
+            error_kind,
+            ErrorKind::VersionExpired,
+            "the former path through the link looks absent"
+        );
     });
 }
 

@@ -7,12 +7,14 @@ use futures::future::join_all;
 use piecelog_client::{Client, File, TrashPolicy, VersionSelector};
 use piecelog_proto::namespace::HoldFiles;
 use piecelog_proto::publication::NewTag;
+use piecelog_proto::quota::QuotaLimits;
 use piecelog_proto::trash::{RestoreHistory, TrashHistory};
 use piecelog_proto::{ErrorKind, Result, Role, Version};
 use tokio::time::{Instant, sleep};
 
 use crate::fixture::{call_root, read_text, run_cluster};
 use crate::namespace::{fail_root_leaders, wait_for_history_count};
+use crate::recovery::list_node_ids;
 use crate::security::create_access;
 
 async fn add_tag(file: &File, name: &str, ttl: Option<Duration>) -> Result<Version> {
@@ -52,7 +54,9 @@ fn removed_and_replaced_files_with_tags_survive_a_power_loss_in_the_trash() {
         untagged.remove_tag("keep").await.unwrap();
         publish_file(client, "/run/t", "new").await;
         assert_eq!(list_names(client, "/run").await, ["t"]);
-        assert_eq!(read_text(&files[0]).await.unwrap_err().kind, ErrorKind::NotFound);
+        assert_eq!(read_text(&files[0]).await.unwrap(), "first");
+        assert_eq!(read_text(&untagged).await.unwrap_err().kind, ErrorKind::NotFound);
+        assert_eq!(read_text(&files[1]).await.unwrap_err().kind, ErrorKind::NotFound);
         assert_eq!(files[1].append("x".into()).await.unwrap_err().kind, ErrorKind::NotFound);
 
         (0..3).for_each(|index| cluster.cut_power(index));
@@ -127,6 +131,55 @@ fn removals_and_restorations_apply_once_while_leaders_fail() {
 }
 
 #[test]
+fn a_replaced_file_stays_usable_until_it_leaves_the_trash_but_evades_no_quota() {
+    run_cluster(3, async |_, client| {
+        client.create_directory("/limited", false).await.unwrap();
+        let limits = QuotaLimits { max_bytes: Some(100), ..Default::default() };
+        client.set_quota("/limited", limits).await.unwrap();
+        for (path, expected, text) in
+            [("/t", Ok(()), "older"), ("/limited/t", Err(ErrorKind::QuotaExceeded), "old")]
+        {
+            let file = publish_file(client, path, "old").await;
+            add_tag(&file, "keep", None).await.unwrap();
+            publish_file(client, path, "new").await;
+            assert_eq!(
+                file.append("er".into()).await.map(drop).map_err(|error| error.kind),
+                expected
+            );
+            add_tag(&file, "late", None).await.unwrap();
+            assert_eq!(read_text(&file).await.unwrap(), text);
+            assert_eq!(client.list_trash(path).await.unwrap()[0].summary.tag_count, 2);
+            client.empty_trash(path).await.unwrap();
+            sleep(Duration::from_secs(1)).await;
+            assert_eq!(file.stat().await.unwrap_err().kind, ErrorKind::NotFound);
+        }
+    });
+}
+
+#[test]
+fn a_write_to_a_replaced_file_outlives_its_tag_and_a_recovery() {
+    run_cluster(3, async |cluster, client| {
+        let file = publish_file(client, "/t", "old").await;
+        add_tag(&file, "keep", None).await.unwrap();
+        publish_file(client, "/t", "new").await;
+        file.append("er".into()).await.unwrap();
+        file.remove_tag("keep").await.unwrap();
+        sleep(Duration::from_secs(600)).await;
+
+        let lost_nodes = list_node_ids(cluster, &[1, 2]);
+        (1..3).for_each(|index| cluster.wipe_node(index));
+        cluster.recover_groups(client, &lost_nodes).await;
+        cluster.start_nodes(1..3).await;
+        let client = cluster.connect_client().await;
+        sleep(Duration::from_secs(600)).await;
+        // The recovery has fenced the old handle.
+        client.open_key(file.key()).await.unwrap().append("!".into()).await.unwrap();
+        client.restore_from_trash("/t", Some("/old"), None).await.unwrap();
+        assert_eq!(read_text(&client.open("/old").await.unwrap()).await.unwrap(), "older!");
+    });
+}
+
+#[test]
 fn a_delayed_request_neither_hides_nor_revives_a_file() {
     run_cluster(3, async |cluster, client| {
         let handle = publish_file(client, "/t", "data").await;
@@ -136,7 +189,7 @@ fn a_delayed_request_neither_hides_nor_revives_a_file() {
         let revision = client.list_trash("/t").await.unwrap()[0].removal.revision;
         client.restore_from_trash("/t", None, None).await.unwrap();
         handle.remove_tag("keep").await.unwrap();
-        let request = TrashHistory { file, revision, keeps_untagged: false };
+        let request = TrashHistory { file, revision, keeps_untagged: false, is_replaced: false };
         assert_eq!(context.call_group(file.group, &request).await, Ok(true));
         add_tag(&handle, "keep", None).await.unwrap();
 

@@ -16,6 +16,7 @@ use tokio::time::{Instant, sleep};
 use crate::fixture::{
     TestCluster, call_root, change_node, create_spec, run_unstarted, wait_until_resolved,
 };
+use crate::inline_writes::connect_writer;
 
 const FILE_BYTES: usize = 1 << 20;
 /// The nodes before this one have only the log role, and the others only the storage role.
@@ -82,6 +83,32 @@ fn fsck_reports_corrupt_superblocks_until_their_pieces_are_safe() {
         (FIRST_STORAGE_INDEX..6).for_each(|index| cluster.cut_power(index));
         cluster.start_nodes(FIRST_STORAGE_INDEX..6).await;
         assert!(file.read(0, FILE_BYTES as u64).await.unwrap().data == create_content());
+    });
+}
+
+#[test]
+fn fsck_verifies_a_shared_pack_once_and_names_each_of_its_files() {
+    const FILE_COUNT: usize = 600;
+    run_with_file(3, async |cluster, client, _| {
+        let writer = connect_writer(cluster).await;
+        let create_file = async |index| {
+            let file = writer.create(&format!("/small/{index}"), false).await.unwrap();
+            file.write(0, vec![1; 4000].into()).await.unwrap();
+        };
+        futures::future::join_all((0..FILE_COUNT).map(create_file)).await;
+        sleep(Duration::from_secs(120)).await;
+        let report = verify_path(client, "/small", drop).await.unwrap();
+        assert!(report.is_success(), "{report}");
+        let max_bytes = 3 * FILE_COUNT as u64 * 4096;
+        assert!((max_bytes / 2..=max_bytes).contains(&report.verified_bytes), "{report}");
+
+        // Each pack is listed for more than 60 files.
+        let piece_count = report.piece_count as usize;
+        for machine in &cluster.machines[FIRST_STORAGE_INDEX..] {
+            corrupt_superblocks(machine.disk());
+        }
+        let report = verify_path(client, "/small", drop).await.unwrap();
+        assert!(report.damaged_files.len() > 60 * piece_count, "{report}");
     });
 }
 

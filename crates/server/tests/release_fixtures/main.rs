@@ -9,6 +9,7 @@
 
 mod added_fields;
 mod migration;
+mod signed_urls;
 mod simulated_cluster;
 
 use std::collections::BTreeMap;
@@ -32,6 +33,7 @@ use tempfile::TempDir;
 use tokio::time::{Instant, sleep};
 
 const ARCHIVE_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/releases");
+const LAST_RELEASE: &str = "97b0e16";
 const TIMEOUT: Duration = Duration::from_secs(120);
 
 /// The earlier archives record only `versions`.
@@ -42,6 +44,7 @@ struct Manifest {
     owners: Vec<ExpectedOwner>,
     tokens: Vec<ExpectedToken>,
     settings: Vec<ExpectedSettings>,
+    signed_urls: Vec<signed_urls::ExpectedUrl>,
     change_times_ns: BTreeMap<PathBuf, i64>,
 }
 

@@ -15,9 +15,8 @@ use tokio::time::{Instant, sleep};
 
 use crate::added_fields::ADDED_FIELD_COUNT;
 use crate::simulated_cluster::{Archive, Cluster, LOG_NODE_COUNT, NODE_COUNT};
-use crate::{Manifest, append_to_files, verify_metadata, verify_versions};
+use crate::{LAST_RELEASE, Manifest, append_to_files, verify_metadata, verify_versions};
 
-const LAST_RELEASE: &str = "97b0e16";
 const ALL_NODES: Range<usize> = 0..NODE_COUNT;
 const STORAGE_NODES: Range<usize> = LOG_NODE_COUNT..NODE_COUNT;
 

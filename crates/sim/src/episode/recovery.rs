@@ -7,7 +7,10 @@
 //! - each version and tag that the survivor knew stays readable, although it was overwritten,
 //!   untagged or compacted in the survivor's absence;
 //! - no write is acknowledged while one log disk exists;
-//! - a recovery of the root group ends all tokens, and any other recovery ends none.
+//! - a recovery of the root group ends all tokens, and any other recovery ends none;
+//! - the root group and the log groups agree afterwards, as [`tree_model`] describes.
+
+mod tree_model;
 
 use std::collections::BTreeMap;
 use std::rc::Rc;
@@ -23,6 +26,7 @@ use piecelog_runtime::Environment;
 use piecelog_sim_platform::{DiskImage, Random};
 use tokio::time::sleep;
 
+use self::tree_model::TreeModel;
 use super::STORAGE_ROLE;
 use crate::cluster::Cluster;
 use crate::inspector::wait_until;
@@ -45,6 +49,7 @@ pub(crate) async fn run_recoveries(cluster: &Cluster) -> Result<CheckReport> {
         environment: cluster.simulation.add_machine("operator").start_process(),
         access: cluster.clients.access.clone(),
         contents: BTreeMap::new(),
+        tree: TreeModel::default(),
         report: CheckReport::default(),
         has_restarted_survivor: false,
     };
@@ -64,6 +69,7 @@ pub(crate) async fn run_recoveries(cluster: &Cluster) -> Result<CheckReport> {
         replace_disk(&log_nodes[0], image);
         operator.recover_groups(&log_nodes).await.context("in the repeated recovery")?;
         // The first recovery has released the pieces that only the copy refers to.
+        operator.tree.remove_directory(&operator.connect_client().await?).await?;
         operator.replace_contents().await?;
         operator.write_randomly().await?;
         if may_leak {
@@ -89,6 +95,7 @@ struct Operator<'a> {
     access: ClusterAccess,
     /// The content of every version that was ever acknowledged, including the lost ones.
     contents: BTreeMap<(&'static str, Version), Vec<u8>>,
+    tree: TreeModel,
     report: CheckReport,
     has_restarted_survivor: bool,
 }
@@ -110,6 +117,7 @@ impl Operator<'_> {
         let known_versions = self.write_randomly().await?;
         self.wait_until_ready().await?;
         sleep(Duration::from_secs(1)).await;
+        self.tree.record_replication(&self.connect_client().await?).await?;
         nodes[0].cut_power();
         let image = nodes[0].machine.disk().copy_files();
         self.write_randomly().await?;
@@ -118,6 +126,7 @@ impl Operator<'_> {
         self.recover_groups(nodes).await?;
 
         let client = self.connect_client().await?;
+        self.tree.check_state(&client).await?;
         for (path, known_version) in PATHS.into_iter().zip(known_versions) {
             for name in [path.to_owned(), format!("{path}@{TAG_NAME}")] {
                 let snapshot = client.pin(&name).await.with_context(|| name.clone())?;
@@ -215,6 +224,7 @@ impl Operator<'_> {
             }
             versions.push(file.stat().await?.version);
         }
+        self.tree.change_randomly(&client, random).await?;
         client.close().await;
         Ok(versions)
     }
@@ -250,11 +260,12 @@ impl Operator<'_> {
     }
 
     /// The pieces of the lost writes must be reclaimed like all others.
-    async fn check_reclamation(&self) -> Result<()> {
+    async fn check_reclamation(&mut self) -> Result<()> {
         let client = self.connect_client().await?;
         for path in PATHS {
             client.remove(path).await?;
         }
+        self.tree.remove_directory(&client).await?;
         client.empty_trash("/").await?;
         wait_until("all pieces are reclaimed", async || {
             for usage in self.cluster.list_nodes().iter().filter_map(|node| node.measure_usage()) {

@@ -15,7 +15,7 @@ use crate::node::{QUERY_TIMEOUT, StorageNode};
 const MIN_FREE_PERCENT: u64 = 25;
 
 pub struct DeletionGate {
-    group: GroupId,
+    pub group: GroupId,
     /// The epoch in the last answer, which precedes the report of any death that is checked next.
     epoch: Option<LogEpoch>,
 }

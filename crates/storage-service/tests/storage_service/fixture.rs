@@ -53,7 +53,7 @@ pub struct MockState {
     pub death_query_count: usize,
     /// How often the state of each piece has been asked for.
     pub query_counts: BTreeMap<u64, usize>,
-    /// Those of `query_counts` that came with death cursors, which repair does not send.
+    /// The queries in `query_counts` that came with death cursors, which repair does not send.
     pub reclamation_query_counts: BTreeMap<u64, usize>,
     pub node_changes: Vec<(NodeId, NodeChange)>,
 }

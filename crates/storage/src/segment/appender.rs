@@ -22,7 +22,7 @@ use crate::piece::Piece;
 /// Batches with at most this much data are written over zeros, and bypass the page cache. For larger
 /// ones, the additional disk writes and reads would cost more than the latency is worth.
 const SMALL_BATCH_BYTES: u64 = 16 << 10;
-/// That starts only after this many small batches in a row, so that large ones rarely follow.
+/// Direct writes start only after this many small batches in a row, so that large ones rarely follow.
 const MIN_SMALL_BATCH_COUNT: u32 = 8;
 const ZERO_FILL_BYTES: u64 = 256 << 10;
 

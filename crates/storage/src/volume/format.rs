@@ -70,7 +70,7 @@ pub(super) struct Directory {
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(super) struct Entry {
-    /// Its encoding omits the shard.
+    /// The encoding of `info` omits the shard.
     info: PieceInfo,
     shard: Option<Shard>,
     /// Formats 2 and 3 stored the number of the batch here.

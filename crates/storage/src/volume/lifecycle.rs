@@ -181,7 +181,7 @@ impl OwnedVolume {
             (previous.allocated_bytes, true);
         container.overhead_bytes = self.volume.count_metadata_bytes();
         container.state = ContainerState::Closed;
-        container.is_suspect |= previous.is_suspect;
+        container.needs_sector_check |= previous.needs_sector_check;
         if previous.is_unrecoverable {
             catalog.mark_unrecoverable(id, &"it was deleted or corrupt before it was sealed");
         }

@@ -96,6 +96,8 @@ impl VolumeLoader {
     pub async fn open(disk: &Arc<Disk>, sequence: u64) -> io::Result<Self> {
         let path = disk.volume_files.build_path(sequence);
         let file = disk.environment.file_system().open_file(&path, OpenMode::Existing).await?;
+        // The blocks that follow the superblocks hold data, which a start does not need.
+        file.disable_readahead();
         Self::read_directory(disk, file, sequence).await
     }
 
@@ -129,8 +131,8 @@ impl VolumeLoader {
     ) -> io::Result<Self> {
         let source = SalvagingFile::new(file.clone());
         let mut superblocks = Vec::new();
-        for index in 0..2 {
-            let parts = read_blocks(&source, &[index]).await?;
+        for (index, block) in (0..).zip(read_blocks(&source, &[0, 1]).await?) {
+            let parts = vec![block];
             let content = decode_blocks(Tag::for_superblock(sequence), &parts);
             let superblock = content.and_then(|content| decode_prefix::<Superblock>(&content));
             superblocks.extend(superblock.map(|(superblock, _)| (index, superblock, parts)));

@@ -92,7 +92,7 @@ impl Batch {
 /// before it leaves this table, so two different contents never both get its ID.
 pub(super) struct UnfinishedParts {
     catalog: SharedCatalog,
-    /// Its lock is taken after the lock of the catalog.
+    /// The lock of `parts` is taken after that of `catalog`.
     parts: Mutex<FxHashMap<PartId, (PieceInfo, u32)>>,
 }
 
@@ -161,7 +161,7 @@ impl UnfinishedParts {
         let mut catalog = self.catalog.lock();
         for (stored, piece, put) in izip!(&stored_pieces, &*pieces, &*puts) {
             let (actual, expected) = (stored.info.get_part_id(), piece.get_part_id());
-            assert_eq!(actual, expected, "a put is acknowledged only for a synced record (I7)");
+            assert_eq!(actual, expected, "I7: a put is acknowledged for another synced record");
             if put.cause != PutCause::CorruptPart {
                 catalog.insert_piece(*stored);
             } else if catalog.index().get(actual).is_none() {

@@ -327,6 +327,23 @@ fn metadata_takes_little_of_a_small_store() {
     }
 }
 
+/// The balance assumes that overhead takes at most a quarter of a store.
+#[test]
+#[should_panic(expected = "pieces take only")]
+fn overhead_of_segments_takes_little_of_a_small_store() {
+    let mut setup = Setup::default();
+    setup.options.capacity_bytes = Some(2 << 20);
+    setup.run(1, async |mut fixture| {
+        for _ in 0..3 {
+            fill_store(&mut fixture, 4000).await;
+            wait_for_cleaner().await;
+        }
+        let statistics = fixture.store.get_statistics();
+        let percent = statistics.piece_bytes * 100 / statistics.used_bytes;
+        assert!(percent >= 75, "pieces take only {percent}% of {statistics:?}");
+    });
+}
+
 #[test]
 fn repair_has_space_after_uploads_have_filled_the_store() {
     let mut setup = Setup::default();

@@ -26,7 +26,7 @@ pub struct Manifest {
     pub nonce: u64,
     /// Empty until the first pass ends.
     pub tree: Tree,
-    /// It also has what an interrupted pass has copied.
+    /// `contents` also has what an interrupted pass has copied.
     pub contents: BTreeMap<Identity, Versions>,
     /// The trees of the directory tags, by directory and version.
     #[serde(default)]

@@ -5,7 +5,9 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
+use base64::prelude::{BASE64_STANDARD, Engine};
 use bytes::Bytes;
+use md5::{Digest, Md5};
 use rusty_s3::actions::ListObjectsV2;
 use rusty_s3::{Credentials, S3Action, UrlStyle};
 use ureq::Agent;
@@ -95,7 +97,7 @@ impl S3Bucket {
 
     fn read_key(&self, key: &str) -> Result<Option<Response<Bytes>>> {
         let response =
-            self.send_request(&self.bucket.get_object(Some(&self.credentials), key), None, &[])?;
+            self.send_request(&self.bucket.get_object(Some(&self.credentials), key), &[], &[])?;
         match find_error_code(&response) {
             Some("NoSuchKey") => Ok(None),
             _ => check_status(response).map(Some),
@@ -106,7 +108,7 @@ impl S3Bucket {
     fn send_request<'a, A: S3Action<'a>>(
         &self,
         action: &A,
-        header: Option<(&str, &str)>,
+        headers: &[(&str, &str)],
         body: &[u8],
     ) -> Result<Response<Bytes>> {
         let (deadline, mut delay) = (Instant::now() + self.timeout, FIRST_RETRY_DELAY);
@@ -114,7 +116,7 @@ impl S3Bucket {
             let mut request = Request::builder()
                 .method(A::METHOD.to_str())
                 .uri(action.sign(SIGNATURE_TTL).as_str());
-            if let Some((name, value)) = header {
+            for &(name, value) in headers {
                 request = request.header(name, value);
             }
             let result = match A::METHOD {
@@ -156,10 +158,15 @@ impl Bucket for S3Bucket {
 
     fn replace_manifest(&self, content: &[u8], expected: Option<&str>) -> Result<ManifestTag> {
         let key = join_path(&self.prefix, MANIFEST_NAME);
-        let (name, value) = expected.map_or(("if-none-match", "*"), |tag| ("if-match", tag));
+        let condition = expected.map_or(("if-none-match", "*"), |tag| ("if-match", tag));
+        // Without it, SeaweedFS stores an empty manifest if the connection ends before the body.
+        let checksum = BASE64_STANDARD.encode(Md5::digest(content));
+        let headers = [condition, ("content-md5", &checksum)];
         let mut action = self.bucket.put_object(Some(&self.credentials), &key);
-        action.headers_mut().insert(name, value);
-        let response = self.send_request(&action, Some((name, value)), content)?;
+        for (name, value) in headers {
+            action.headers_mut().insert(name, value);
+        }
+        let response = self.send_request(&action, &headers, content)?;
         if ![StatusCode::PRECONDITION_FAILED, StatusCode::CONFLICT].contains(&response.status()) {
             return get_entity_tag(&check_status(response)?);
         }
@@ -177,7 +184,7 @@ impl Bucket for S3Bucket {
     fn write_object(&self, name: ObjectName, content: &[u8]) -> Result<()> {
         let key = self.get_object_key(name);
         let action = self.bucket.put_object(Some(&self.credentials), &key);
-        check_status(self.send_request(&action, None, content)?).map(drop)
+        check_status(self.send_request(&action, &[], content)?).map(drop)
     }
 
     fn list_objects(&self) -> Result<Vec<ObjectName>> {
@@ -185,7 +192,7 @@ impl Bucket for S3Bucket {
         let mut action = self.bucket.list_objects_v2(Some(&self.credentials));
         action.with_prefix(prefix.clone());
         loop {
-            let response = check_status(self.send_request(&action, None, &[])?)?;
+            let response = check_status(self.send_request(&action, &[], &[])?)?;
             let page = ListObjectsV2::parse_response(str::from_utf8(response.body())?)?;
             let keys = page.contents.iter().filter_map(|object| object.key.strip_prefix(&prefix));
             names.extend(keys.filter_map(|name| ObjectName::try_from(name.to_owned()).ok()));
@@ -199,7 +206,7 @@ impl Bucket for S3Bucket {
     fn delete_object(&self, name: ObjectName) -> Result<()> {
         let key = self.get_object_key(name);
         let action = self.bucket.delete_object(Some(&self.credentials), &key);
-        check_status(self.send_request(&action, None, &[])?).map(drop)
+        check_status(self.send_request(&action, &[], &[])?).map(drop)
     }
 }
 

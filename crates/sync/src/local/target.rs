@@ -82,7 +82,7 @@ pub fn is_local_kind(kind: &Kind) -> bool {
 pub struct OpenDirectory {
     pub scanner: Scanner,
     pub journal: Journal,
-    /// Its lock keeps the next pass from starting while a thread of this one still writes.
+    /// The lock of the bucket keeps the next pass from starting while a thread of this one still writes.
     _bucket: Arc<DirectoryBucket>,
 }
 

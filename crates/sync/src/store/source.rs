@@ -5,14 +5,15 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use async_trait::async_trait;
 use futures::{StreamExt, TryStreamExt, stream};
 use piecelog_client::{
     Client, EntryKind, ErrorKind, FileKey, Inode, InodeId, Snapshot, Version, VersionSelector,
 };
 use piecelog_proto::directory_tags::{TaggedEntry, TreeKey};
-use piecelog_proto::path::is_temporary_name;
+use piecelog_proto::path::is_unpublished_entry;
+use piecelog_proto::reconciliation::LOST_VERSION;
 
 use super::content::select_version;
 use super::directory_tags::{list_directory_tags, list_tagged_entries};
@@ -75,7 +76,10 @@ impl Source for StoreSource {
         let top = look_up_directory(&self.client, &self.path).await?;
         // The tags come before the entries, so that no tag is newer than the tree.
         let directory_tags = RefCell::new(BTreeMap::new());
-        let enter_directory = async |_: &str, directory: InodeId| {
+        let enter_directory = async |path: &str, directory: InodeId| {
+            if is_unpublished_entry(split_path(path).1, EntryKind::Directory) {
+                return Ok(false);
+            }
             let tags = list_directory_tags(&self.client, directory).await?.into_iter();
             let tags = tags.map(|tag| (tag.name, build_tag(tag.key.version, tag.ttl)));
             directory_tags.borrow_mut().insert(directory, Tags::from_iter(tags));
@@ -120,6 +124,11 @@ impl Source for StoreSource {
         let mut tree = Tree::default();
         for (path, TaggedEntry { inode, details, content }) in entries {
             if is_copied_entry(&path, &inode) && tree.has_parent_directory(&path) {
+                // A partial replay would leave staging files that block the copy of the live files.
+                ensure!(
+                    content.is_none_or(|content| content.version != LOST_VERSION),
+                    "a recovery has lost its version of {path:?}; remove the tag at the source"
+                );
                 let state = InodeState {
                     inode,
                     details,
@@ -156,7 +165,7 @@ fn report_source_change<T>(result: piecelog_client::Result<T>) -> Result<T> {
 
 fn is_copied_entry(path: &str, inode: &Inode) -> bool {
     let (_, name) = split_path(path);
-    !(is_reserved_name(name) || is_temporary_name(name) && inode.get_file().is_some())
+    !(is_reserved_name(name) || is_unpublished_entry(name, inode.kind))
 }
 
 fn build_tag(version: Version, ttl: Option<Duration>) -> Tag {

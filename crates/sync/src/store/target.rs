@@ -4,12 +4,12 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result, bail, ensure};
 use async_trait::async_trait;
-use piecelog_client::{Client, ErrorKind, Inode, InodeId, Version, VersionSelector};
+use piecelog_client::{Client, ErrorKind, Inode, InodeId, Location, Version, VersionSelector};
 use piecelog_proto::namespace::{
     AttributeChanges, ChangeOptions, ExpectedEntry, ModificationTime, NamespaceChange, Precondition,
 };
 
-use piecelog_proto::path::SYNC_NAME_PREFIX;
+use piecelog_proto::path::{SYNC_NAME_PREFIX, format_temporary_name};
 
 use super::directory_tags::{Replay, list_directory_tags, remove_obsolete_tags};
 use super::file::FileUpdate;
@@ -18,11 +18,11 @@ use super::scan::{InodeState, fetch_state, fetch_states, list_entries, list_quot
 use super::writer::FileCopy;
 use super::{locate_entry, look_up_directory};
 use crate::content::{Source, Target};
-use crate::mirror::{Entry, Mirror, Removals, Staging, update_mirror};
+use crate::mirror::{Entry, Mirror, Removals, Staging, is_staging_path, update_mirror};
 use crate::pass::Pass;
 use crate::tree::{
     Attributes, FileState, Identity, Kind, Node, Tags, Tree, is_reserved_name, is_within,
-    list_ancestors, split_path,
+    join_path, list_ancestors, split_path,
 };
 
 pub struct StoreTarget {
@@ -154,6 +154,29 @@ impl<'a> StoreMirror<'a> {
         let options = ChangeOptions { creation_mode, ..Default::default() };
         let inode = self.client.change_namespace_if(change, options).await?;
         Ok(fetch_state(self.client, inode).await?)
+    }
+
+    /// Gives an abandoned staging file a temporary name and removes its tags, after which no trash
+    /// policy keeps it. Returns its location.
+    async fn exempt_from_trash(&self, path: &str) -> piecelog_client::Result<Location> {
+        let source = locate_entry(self.top, path)?;
+        let inode = self.client.resolve_location(&source, false).await?.inode;
+        let Some(key) = inode.get_file().filter(|_| inode.link_count == 1) else {
+            return Ok(source);
+        };
+        // The rename keeps a concurrent pass from publishing the file without its tags.
+        let name = format_temporary_name(inode.id.0.into());
+        let target = locate_entry(self.top, &join_path(split_path(path).0, &name))?;
+        let rename = NamespaceChange::Rename { source, target: target.clone(), replace: false };
+        self.client.change_namespace(rename).await?;
+        let file = self.client.open_key(key).await?;
+        for tag in file.list_tags().await? {
+            match file.remove_tag(&tag.name).await {
+                Err(error) if error.kind != ErrorKind::VersionNotFound => return Err(error),
+                _ => {}
+            }
+        }
+        Ok(target)
     }
 
     /// Returns the latest version at the target.
@@ -326,8 +349,14 @@ impl Mirror for StoreMirror<'_> {
     }
 
     async fn remove_temporary_entry(&self, temporary_path: &str) -> Result<()> {
-        let location = locate_entry(self.top, temporary_path)?;
-        match self.client.change_namespace(NamespaceChange::Remove { location }).await {
+        let remove_entry = async {
+            let mut location = locate_entry(self.top, temporary_path)?;
+            if is_staging_path(temporary_path) {
+                location = self.exempt_from_trash(temporary_path).await?;
+            }
+            self.client.change_namespace(NamespaceChange::Remove { location }).await
+        };
+        match remove_entry.await {
             Err(error) if error.kind != ErrorKind::NotFound => Err(error.into()),
             _ => Ok(()),
         }

@@ -41,7 +41,8 @@ impl RecoverCommand {
         recovery.finish(client).await?;
         print_message(
             "Start replacements for the lost nodes, and then run `piecelog fsck`. A rebuilt group \
-             accepts writes once a second node has copied it.",
+             accepts writes once a second node has copied it. `piecelog audit` names the lost files \
+             and the directory tags that have lost some.",
         );
         Ok(())
     }

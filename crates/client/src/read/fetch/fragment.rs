@@ -69,7 +69,7 @@ impl<'a> FragmentRead<'a> {
     }
 
     pub(super) fn into_data(mut self) -> FragmentData {
-        assert!(self.is_complete(), "no part of a fragment is substituted (I4)");
+        assert!(self.is_complete(), "I4: no part of a fragment may be substituted");
         match &mut *self.parts {
             [Some(data)] => std::mem::take(data).into(),
             _ => FragmentData::Striped(self.parts.into_iter().flatten().collect()),

@@ -151,3 +151,13 @@ fn parity_of_other_data_is_never_decoded() {
         assert_eq!(model.read_span((4200, 100)).err(), expected);
     }
 }
+
+#[test]
+#[should_panic = "I4: no part"]
+fn the_data_of_an_incomplete_fetch_stops_the_process() {
+    let Model { map, peers, .. } = Model::new();
+    let span = Fragment { piece: build_location(1).id, offset: 0, length: 1 };
+    let fragments =
+        [LocatedFragment { span, storage_group: CODED_GROUP, capability: Default::default() }];
+    FetchPlanner::new(&map, &peers, &fragments, (1, 2)).unwrap().into_data();
+}

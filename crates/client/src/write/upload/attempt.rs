@@ -82,7 +82,7 @@ impl Attempt {
 
     /// Records the response to the request that was sent to `slot` under `epoch`.
     pub(super) fn record_response(&mut self, slot: usize, epoch: Epoch, error: Option<&RpcError>) {
-        assert_eq!(epoch, self.epoch, "all acknowledgements of an upload have one epoch (I8)");
+        assert_eq!(epoch, self.epoch, "I8: all acknowledgements of an upload must have one epoch");
         assert_eq!(self.slots[slot].1, SlotState::Sent, "slot {slot} has an open request");
         match error {
             None => self.slots[slot].1 = SlotState::Durable,
@@ -259,5 +259,13 @@ mod tests {
         assert_eq!((attempt.get_progress(), take_due_slots(&mut attempt)), (Pending, vec![0]));
 
         assert_eq!(take_due_slots(&mut create_attempt(CODED_GROUP, 2)).len(), 6);
+    }
+
+    #[test]
+    #[should_panic = "I8: all acknowledgements"]
+    fn an_acknowledgement_of_another_epoch_stops_the_process() {
+        let mut attempt = create_attempt(REPLICATED_GROUP, 0);
+        let slot = attempt.take_due_request().unwrap();
+        attempt.record_response(slot, Epoch(attempt.epoch.0 + 1), None);
     }
 }

@@ -7,7 +7,7 @@ use piecelog_proto::namespace::{
     ACCESS_ACL_NAME, ChangeOptions, EntrySelection, ExtendedAttributeChange, FillCache, Location,
     NamespaceChange, Owner,
 };
-use piecelog_proto::{Result, log::VersionSelector};
+use piecelog_proto::{ErrorKind, Result, log::VersionSelector};
 use tokio::time::sleep;
 
 use super::{
@@ -221,6 +221,70 @@ fn the_trash_gives_a_user_no_file_that_its_path_did_not() {
 }
 
 #[test]
+fn a_restoration_of_a_removed_directory_restores_or_reports_each_file_of_other_users() {
+    run_cluster(3, async |cluster, admin| {
+        create_shared_directory(admin, 0o775).await;
+        let alice = connect_restricted(cluster, admin, &[], ALICE).await;
+        let bob = connect_restricted(cluster, admin, &[], BOB).await;
+        for (name, directory_mode, file_mode) in
+            [("team", 0o777, 0o666), ("read-only", 0o777, 0o644), ("private", 0o700, 0o666)]
+        {
+            let directory = format!("/shared/{name}");
+            let path = format!("{directory}/tiles/alice");
+            create_tagged_file(&alice, &path, "alice").await;
+            create_tagged_file(&bob, &format!("/shared/{name}-bob"), "bob").await;
+            set_attributes(&alice, &path, Some(file_mode), None).await.unwrap();
+            set_attributes(&alice, &directory, Some(0o777), None).await.unwrap();
+            let tiles = format!("{directory}/tiles");
+            set_attributes(&alice, &tiles, Some(directory_mode), None).await.unwrap();
+            bob.rename(&format!("{directory}-bob"), &format!("{directory}/bob"), false)
+                .await
+                .unwrap();
+            admin.remove_tree(&directory).await.unwrap();
+
+            let result = bob.restore_from_trash(&directory, None, None).await;
+            bob.lookup(&format!("{directory}/bob")).await.unwrap();
+            assert_eq!(admin.lookup(&path).await.is_ok(), name == "team", "{name}");
+            match name {
+                "team" => assert_eq!(result.unwrap().len(), 2),
+                _ => assert_denied(result),
+            }
+        }
+        assert_eq!(list_trashed_paths(&bob).await, ["/shared/read-only/tiles/alice"]);
+        // An error must not tell which names a private directory has had.
+        for name in ["alice", "absent"] {
+            let path = format!("/shared/private/tiles/{name}");
+            let error = bob.restore_from_trash(&path, None, None).await.unwrap_err();
+            assert_eq!(error.kind, ErrorKind::NotFound);
+        }
+    });
+}
+
+#[test]
+fn a_directory_that_is_restored_without_its_acl_admits_no_further_user() {
+    run_cluster(3, async |cluster, admin| {
+        create_shared_directory(admin, 0o2775).await;
+        let alice = connect_restricted(cluster, admin, &[], ALICE).await;
+        let bob = connect_restricted(cluster, admin, &[], BOB).await;
+        create_tagged_file(&alice, "/shared/run/file", "alice").await;
+        // user::rwx, user:1003:rwx, group::---, mask::rwx, other::---
+        let entries = [(0x01, 7), (0x02, 7), (0x04, 0), (0x10, 7), (0x20, 0)].map(|(tag, bits)| {
+            let id = if tag == 0x02 { 1003 } else { u32::MAX };
+            [[tag, 0, bits, 0], u32::to_le_bytes(id)].concat()
+        });
+        let acl = [vec![2, 0, 0, 0], entries.concat()].concat();
+        set_extended_attribute(&alice, "/shared/run", ACCESS_ACL_NAME, acl).await.unwrap();
+        assert_eq!(get_attributes(&alice, "/shared/run").await, (0o2770, 1001, 200));
+        assert_denied(bob.open("/shared/run/file").await);
+
+        alice.remove_tree("/shared/run").await.unwrap();
+        alice.restore_from_trash("/shared/run", None, None).await.unwrap();
+        assert_denied(bob.open("/shared/run/file").await);
+        assert_eq!(get_attributes(&alice, "/shared/run").await, (0o2700, 1001, 200));
+    });
+}
+
+#[test]
 fn the_removal_of_a_tree_stops_at_an_entry_that_the_user_may_not_remove() {
     run_cluster(3, async |cluster, admin| {
         create_shared_directory(admin, 0o775).await;
@@ -236,5 +300,40 @@ fn the_removal_of_a_tree_stops_at_an_entry_that_the_user_may_not_remove() {
             alice.lookup("/shared/run/alice/file").await.unwrap();
         }
         alice.remove_tree("/shared/run").await.unwrap();
+    });
+}
+
+#[test]
+fn no_rename_makes_the_cluster_remove_a_tree_that_the_user_may_not_remove() {
+    const STAGING_NAME: &str = ".piecelog-partial-00000000-0000-0000-0000-000000000000.tree";
+    run_cluster(3, async |cluster, admin| {
+        create_shared_directory(admin, 0o775).await;
+        let alice = connect_restricted(cluster, admin, &[], ALICE).await;
+        let bob = connect_restricted(cluster, admin, &[], BOB).await;
+        bob.create_directory("/shared/run", false).await.unwrap();
+        set_attributes(&bob, "/shared/run", Some(0o777), None).await.unwrap();
+        create_file(&alice, "/shared/run/alice/file", "alice").await;
+        assert_denied(bob.remove_tree("/shared/run").await);
+
+        let staging_path = format!("/shared/{STAGING_NAME}");
+        let mut results = vec![bob.rename("/shared/run", &staging_path, false).await];
+        for has_staging_directory in [false, true] {
+            if has_staging_directory {
+                bob.create_directory(&format!("{staging_path}/empty"), true).await.unwrap();
+            }
+            let target = format!("{staging_path}/empty/run");
+            results.push(bob.rename("/shared/run", &target, false).await);
+        }
+        let paths = [staging_path.as_str(), "/shared/run"];
+        let [source, target] = paths.map(|path| Location::parse(path).unwrap());
+        let exchange = NamespaceChange::Exchange { source, target };
+        results.push(bob.change_namespace(exchange).await.map(drop));
+
+        sleep(3 * cluster.get_map().settings.lease_timeout).await;
+        alice.lookup("/shared/run/alice/file").await.unwrap();
+        assert_eq!(admin.list("/shared").await.unwrap().len(), 1);
+        for result in results {
+            assert_eq!(result.unwrap_err().kind, ErrorKind::InvalidArgument);
+        }
     });
 }

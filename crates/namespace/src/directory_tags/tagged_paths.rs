@@ -1,0 +1,260 @@
+//! Each `DIRECTORY@SELECTOR` that has ever named a directory tag.
+//!
+//! A reader such as Zarr takes an absent file for an empty one, so such a path must never look absent
+//! again. The set forgets nothing. At its memory limit it merges neighbors into ranges, after which a
+//! selector that lies between two former ones counts as one too.
+
+use std::cmp::{Ordering, Reverse};
+use std::ops::{Range, RangeInclusive};
+use std::sync::Arc;
+
+use piecelog_proto::log::VersionSelector;
+use piecelog_proto::namespace::Location;
+use piecelog_proto::publication::TagPattern;
+use piecelog_proto::selector::parse_selector;
+use piecelog_proto::{InodeId, Result, format_error};
+use rangemap::RangeSet;
+use serde::{Deserialize, Serialize};
+
+use crate::Namespace;
+
+const MAX_BYTE_COUNT: usize = 4 << 20;
+/// The memory of a range beyond the text of its bounds.
+const RANGE_OVERHEAD_BYTES: usize = 64;
+/// Separates the path of a key from its selector. It is the lowest character, and occurs in neither.
+const SEPARATOR: char = '\0';
+
+/// The path of a directory, [`SEPARATOR`] and a tag name or version. Numbers in it are ordered by
+/// their length first, so that `step-10` does not lie between `step-1` and `step-2`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Key(Arc<str>);
+
+impl Key {
+    fn iter_tokens(&self) -> impl Iterator<Item = (u8, usize, &[u8])> {
+        let is_number = |left: &u8, right: &u8| left.is_ascii_digit() && right.is_ascii_digit();
+        let tokens = self.0.as_bytes().chunk_by(is_number);
+        tokens.map(|token| {
+            (if token[0].is_ascii_digit() { b'0' } else { token[0] }, token.len(), token)
+        })
+    }
+}
+
+impl Ord for Key {
+    fn cmp(&self, other: &Self) -> Ordering {
+        self.iter_tokens().cmp(other.iter_tokens())
+    }
+}
+
+impl PartialOrd for Key {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+fn build_range(path: &str, first: impl ToString, last: impl ToString) -> Range<Key> {
+    let (first, last) = (first.to_string(), last.to_string());
+    Key(format!("{path}{SEPARATOR}{first}").into())
+        ..Key(format!("{path}{SEPARATOR}{last}{SEPARATOR}").into())
+}
+
+/// Returns the keys that start with `prefix`, which must not end with a digit.
+fn build_prefix_range(prefix: &str) -> Range<Key> {
+    Key(prefix.into())..Key(format!("{prefix}{}", char::MAX).into())
+}
+
+fn count_bytes(start: &Key, end: &Key) -> usize {
+    start.0.len() + end.0.len() + RANGE_OVERHEAD_BYTES
+}
+
+/// Gaps between the numbers of one series have the highest rank, and then those within one path.
+fn rank_gap(end: &Key, start: &Key) -> (bool, bool, usize) {
+    let (left, right) = (end.0.trim_end_matches(SEPARATOR).as_bytes(), start.0.as_bytes());
+    let length = left.iter().zip(right).take_while(|(left, right)| left == right).count();
+    let mut remainders = left[length..].iter().chain(&right[length..]);
+    (remainders.all(u8::is_ascii_digit), left[..length].contains(&(SEPARATOR as u8)), length)
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct TaggedPaths {
+    ranges: Arc<RangeSet<Key>>,
+    /// An upper bound of the memory of `ranges`.
+    byte_count: usize,
+}
+
+impl TaggedPaths {
+    fn insert_ranges(&mut self, ranges: impl IntoIterator<Item = Range<Key>>) {
+        for range in ranges.into_iter().filter(|range| !range.is_empty()) {
+            self.byte_count += count_bytes(&range.start, &range.end);
+            Arc::make_mut(&mut self.ranges).insert(range);
+        }
+        if self.byte_count > MAX_BYTE_COUNT {
+            self.merge_ranges();
+        }
+    }
+
+    /// Fills the gaps of the highest rank, until a quarter of the limit is free.
+    fn merge_ranges(&mut self) {
+        let ranges = Vec::from_iter(self.ranges.iter().cloned());
+        self.byte_count = ranges.iter().map(|range| count_bytes(&range.start, &range.end)).sum();
+        let mut gaps = Vec::from_iter(ranges.windows(2).map(|pair| (&pair[0].end, &pair[1].start)));
+        gaps.sort_by_cached_key(|(end, start)| Reverse(rank_gap(end, start)));
+        for (end, start) in gaps {
+            if self.byte_count <= MAX_BYTE_COUNT / 4 * 3 {
+                break;
+            }
+            self.byte_count -= count_bytes(end, start);
+            Arc::make_mut(&mut self.ranges).insert(end.clone()..start.clone());
+        }
+    }
+
+    /// Returns the ranges at and below the directory `source`, with `target` in place of that path.
+    fn translate_ranges(&self, source: &str, target: &str) -> Vec<Range<Key>> {
+        let translate = |key: &Key| Key(format!("{target}{}", &key.0[source.len()..]).into());
+        let mut ranges = Vec::new();
+        for bounds in [SEPARATOR, '/'].map(|next| build_prefix_range(&format!("{source}{next}"))) {
+            ranges.extend(self.ranges.overlapping(&bounds).map(|Range { start, end }| {
+                translate(start.max(&bounds.start))..translate(end.min(&bounds.end))
+            }));
+        }
+        ranges
+    }
+
+    fn contains_selector(&self, path: &str, selector: &VersionSelector) -> bool {
+        let pattern = match selector {
+            VersionSelector::Number(version) => &version.to_string(),
+            VersionSelector::Latest => "*",
+            VersionSelector::Tag(pattern) => pattern,
+        };
+        let Some((literal, _)) = pattern.split_once('*') else {
+            return self.ranges.overlaps(&build_range(path, pattern, pattern));
+        };
+        let literal = literal.trim_end_matches(|character: char| character.is_ascii_digit());
+        let bounds = build_prefix_range(&format!("{path}{SEPARATOR}{literal}"));
+        let pattern = TagPattern::new(pattern);
+        self.ranges.overlapping(&bounds).any(|Range { start, end }| {
+            end.0.strip_suffix(SEPARATOR) != Some(&start.0)
+                || pattern.matches(&start.0[path.len() + 1..])
+        })
+    }
+}
+
+impl Namespace {
+    /// Records that `selectors` name tags of `directory`.
+    pub(crate) fn record_selectors<T: ToString>(
+        &mut self,
+        directory: InodeId,
+        selectors: RangeInclusive<T>,
+    ) {
+        let (path, (first, last)) = (self.build_directory_path(directory), selectors.into_inner());
+        self.directory_tags.paths.insert_ranges([build_range(&path, first, last)]);
+    }
+
+    /// Records that the `count` versions before the next one may have named lost tags.
+    pub(crate) fn record_skipped_versions(&mut self, count: u64) {
+        let last_version = self.directory_tags.last_version.0;
+        let mut directories =
+            Vec::from_iter(self.directory_tags.trees.keys().map(|key| key.directory));
+        directories.dedup();
+        directories.retain(|&id| self.tree.get_inode(&id.into()).is_ok());
+        for directory in directories {
+            self.record_selectors(directory, last_version + 1 - count..=last_version);
+        }
+    }
+
+    /// Gives the selectors below each source also to its target. It must precede these moves.
+    pub(crate) fn record_moves(&mut self, moves: &[(&Location, &Location)]) {
+        let (tree, paths) = (&self.tree, &mut self.directory_tags.paths);
+        let moves = moves.iter().filter(|(source, _)| {
+            tree.get_entry_inode(source).is_ok_and(|inode| inode.is_directory())
+        });
+        let ranges = Vec::from_iter(moves.flat_map(|(source, target)| {
+            paths.translate_ranges(&tree.describe_entry(source), &tree.describe_entry(target))
+        }));
+        paths.insert_ranges(ranges);
+    }
+
+    /// Fails with `VersionExpired` if `location`, which selects no tag, has led through one before.
+    pub(super) fn check_former_tags(&self, location: &Location) -> Result<()> {
+        let Ok(resolution) = self.tree.resolve(location) else { return Ok(()) };
+        let parent = resolution.inode.id;
+        let mut parent_path = self.build_directory_path(parent).trim_end_matches('/').to_owned();
+        for (index, tagged_name) in resolution.missing_names.iter().enumerate() {
+            if let Some((name, text)) = tagged_name.rsplit_once('@')
+                && let Ok(selector) = parse_selector(text)
+            {
+                let sibling = Location::from_name(parent, name).ok().filter(|_| index == 0);
+                let path = match sibling.and_then(|sibling| self.tree.get_inode(&sibling).ok()) {
+                    Some(inode) if inode.is_directory() => self.build_directory_path(inode.id),
+                    // The selector is that of a file.
+                    Some(_) if resolution.missing_names.len() == 1 => return Ok(()),
+                    _ => format!("{parent_path}/{name}"),
+                };
+                if self.directory_tags.paths.contains_selector(&path, &selector) {
+                    return Err(format_error!(
+                        VersionExpired,
+                        "the tag {text:?} of the directory {path:?} has been removed or has \
+                         expired, or the directory has been renamed"
+                    ));
+                }
+            }
+            parent_path.extend(["/", tagged_name]);
+        }
+        Ok(())
+    }
+
+    fn build_directory_path(&self, id: InodeId) -> String {
+        self.tree.get_entry(id).map_or("/".into(), |entry| self.tree.build_path(entry))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn contains_text(paths: &TaggedPaths, path: &str, text: &str) -> bool {
+        paths.contains_selector(path, &parse_selector(text).unwrap())
+    }
+
+    fn insert_tag(paths: &mut TaggedPaths, path: &str, name: &str) {
+        paths.insert_ranges([build_range(path, name, name)]);
+        assert!(paths.byte_count <= MAX_BYTE_COUNT);
+    }
+
+    #[test]
+    fn a_long_series_keeps_its_former_names_and_lacks_its_future_ones() {
+        let mut paths = TaggedPaths::default();
+        insert_tag(&mut paths, "/other", "final");
+        for index in 0..60_000 {
+            insert_tag(&mut paths, "/run", &format!("step-{index}"));
+        }
+        assert!((0..60_000).all(|index| contains_text(&paths, "/run", &format!("step-{index}"))));
+        for (path, text, expected) in [
+            ("/run", "step-1*", true),
+            ("/run", "step-60000", false),
+            ("/run", "step-100000", false),
+            ("/run", "final*", false),
+            ("/other", "f*l", true),
+            ("/other", "f*x", false),
+            ("/other", "step-1", false),
+            ("/path", "*", false),
+        ] {
+            assert_eq!(contains_text(&paths, path, text), expected, "{path}@{text}");
+        }
+    }
+
+    #[test]
+    fn merged_paths_keep_their_names_through_a_rename() {
+        let mut paths = TaggedPaths::default();
+        let get_path = |top, index: u64| format!("{top}/{:0200x}", index.pow(3));
+        for index in 0..12_000 {
+            insert_tag(&mut paths, &get_path("/a1", index), "final");
+        }
+        insert_tag(&mut paths, "/a10", "final");
+        paths.insert_ranges(paths.translate_ranges("/a1", "/z2"));
+        assert!(paths.byte_count <= MAX_BYTE_COUNT);
+        for top in ["/a1", "/z2"] {
+            assert!((0..12_000).all(|index| contains_text(&paths, &get_path(top, index), "final")));
+        }
+        assert!(!contains_text(&paths, "/z20", "final") && !contains_text(&paths, "/user", "host"));
+    }
+}

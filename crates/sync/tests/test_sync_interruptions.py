@@ -1,0 +1,71 @@
+"""A connection to S3 that ends in the middle of a request damages no archive."""
+
+import contextlib
+import socket
+import socketserver
+import threading
+
+import pytest
+from sync_support import describe_store_tree
+
+pytestmark = pytest.mark.xdist_group("sync-safety")
+
+
+def forward_bytes(source, target):
+    with contextlib.suppress(OSError):
+        while data := source.recv(1 << 16):
+            target.sendall(data)
+
+
+class TruncatingProxy(socketserver.ThreadingTCPServer):
+    """Ends the next upload of a manifest after `body_length` bytes, unless that is None."""
+
+    daemon_threads = True
+
+    def __init__(self, port):
+        super().__init__(("127.0.0.1", 0), ProxyHandler)
+        self.target_port, self.body_length = port, None
+
+
+class ProxyHandler(socketserver.StreamRequestHandler):
+    def handle(self):
+        with socket.create_connection(("127.0.0.1", self.server.target_port)) as target:
+            responses = threading.Thread(target=forward_bytes, args=(target, self.request))
+            responses.start()
+            while self.forward_request(target):
+                pass
+            target.shutdown(socket.SHUT_WR)
+            responses.join()
+
+    def forward_request(self, target):
+        """Returns whether the connection stays open."""
+        lines = [self.rfile.readline()]
+        while lines[-1].strip():
+            lines.append(self.rfile.readline())
+        lengths = [line.split()[1] for line in lines if line.startswith(b"content-length:")]
+        body, length = self.rfile.read(int(*lengths)), None
+        if lines[0].startswith(b"PUT") and b"/manifest?" in lines[0]:
+            length, self.server.body_length = self.server.body_length, None
+        target.sendall(b"".join(lines) + body[:length])
+        return length is None and lines[0] != b""
+
+
+@pytest.mark.parametrize("body_length", [0, 100])
+def test_truncated_upload_does_not_replace_the_manifest(
+    sync, s3_url, s3_ports, client, second_client, directory, body_length
+):
+    file = client.create(f"{directory}/grid")
+    sync.run(directory, s3_url)
+    file.write(0, b"data")
+    direct_environment = dict(sync.environment)
+    with TruncatingProxy(s3_ports["s3.port"]) as proxy:
+        threading.Thread(target=proxy.serve_forever, daemon=True).start()
+        proxy.body_length = body_length
+        sync.environment["AWS_ENDPOINT_URL"] = f"http://127.0.0.1:{proxy.server_address[1]}"
+        sync.start(directory, s3_url).communicate()
+        proxy.shutdown()
+    assert proxy.body_length is None
+    sync.environment = direct_environment
+    sync.run(directory, s3_url)
+    sync.run(s3_url, directory)
+    assert describe_store_tree(second_client, directory) == describe_store_tree(client, directory)
