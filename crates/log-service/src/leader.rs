@@ -69,8 +69,8 @@ impl LogGroup {
             tokio::select! {
                 biased;
                 _ = changes.wait_for(|current| *current != leadership) => {}
-                () = self.drive_clock(leadership.term) => {}
                 () = self.follow_format_version(leadership.term) => {}
+                () = self.drive_clock(leadership.term) => {}
                 () = self.run_service_clock() => {}
                 () = replicate_lease_timeout(&self.context, &self.replica, leadership.term) => {}
                 () = self.expire_leases(leadership.term) => {}
@@ -84,8 +84,8 @@ impl LogGroup {
 
     /// Keeps the feature level at the format version of the cluster map. It never returns.
     async fn follow_format_version(&self, term: u64) {
-        let (mut maps, mut level) =
-            (self.context.cluster_router.subscribe_map(), MIN_FORMAT_VERSION);
+        let mut maps = self.context.cluster_router.subscribe_map();
+        let mut level = maps.borrow().format_version.max(MIN_FORMAT_VERSION);
         loop {
             raise_feature_level(&self.replica, term, level).await;
             let newer_map = maps.wait_for(|map| map.format_version > level).await;

@@ -50,7 +50,7 @@ pub use range::{ByteRange, StridedRange};
 
 /// The highest version of the wire protocol and the stored formats that this build supports.
 /// [`cluster::ClusterMap::format_version`] is the one that a cluster has enabled.
-pub const FORMAT_VERSION: u32 = 4;
+pub const FORMAT_VERSION: u32 = 5;
 /// The first format with tagged fields. Earlier data is converted, and earlier programs are refused.
 pub const MIN_FORMAT_VERSION: u32 = 4;
 /// The version in the headers of the layouts that have never changed, which every release reads.

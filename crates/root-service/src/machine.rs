@@ -161,6 +161,10 @@ impl RootMachine {
 
     /// From level 4, the map's format version is the feature level of the root group.
     fn publish_format_version(&mut self) {
+        // The map of a new cluster is ahead of the level, and so is one that a recovery has adopted.
+        if self.membership.map.format_version > MIN_FORMAT_VERSION {
+            self.feature_level = self.feature_level.max(self.membership.map.format_version);
+        }
         let level = self.feature_level;
         if level >= MIN_FORMAT_VERSION && level > self.membership.map.format_version {
             // The recoveries of formats 1 and 2 could revive removed files.

@@ -22,7 +22,7 @@ use piecelog_legacy::ValueKind;
 use piecelog_proto::cluster::{ClusterMap, Endpoint, NodeInfo};
 use piecelog_proto::codec::DecodeError;
 use piecelog_proto::control::{FormationState, FoundingRecord, GetFormationState};
-use piecelog_proto::{NodeId, Result, RpcError, require};
+use piecelog_proto::{FORMAT_VERSION, NodeId, Result, RpcError, require};
 use piecelog_rpc::Router;
 use piecelog_runtime::control_file::ControlValue;
 use piecelog_service::NodeContext;
@@ -266,6 +266,7 @@ impl Formation {
         let names: Vec<_> = map.nodes.values().map(|info| &info.name).collect();
         require!(are_distinct(&names), "the names {names:?} of the seeds must be distinct");
         validate_role_counts(map.nodes.values().map(|info| info.roles))?;
+        map.format_version = FORMAT_VERSION;
         map.formation_id = generate_id(&self.context.environment);
         map.epoch.id = map.formation_id;
         map.settings = settings.to_cluster_settings();

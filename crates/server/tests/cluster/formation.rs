@@ -7,7 +7,7 @@ use bytes::Bytes;
 use piecelog_admin::verify_raft_files;
 use piecelog_proto::checksum::compute_checksum;
 use piecelog_proto::codec::compact;
-use piecelog_proto::{ErrorKind, FORMAT_VERSION};
+use piecelog_proto::{ErrorKind, FORMAT_VERSION, MIN_FORMAT_VERSION};
 use piecelog_runtime::{FileSystem, OpenMode};
 use piecelog_server::{Node, NodeError, NodeOptions};
 use tokio::time::sleep;
@@ -230,7 +230,7 @@ fn a_label_of_format_version_1_is_raised_on_a_full_disk() {
         let file = open_label().await.unwrap();
         let length = file.get_metadata().await.unwrap().length as usize;
         let expected = file.read_at(0, length).await.unwrap();
-        assert_eq!(expected[8..12], FORMAT_VERSION.to_le_bytes(), "an earlier release accepts it");
+        assert_eq!(expected[8..12], MIN_FORMAT_VERSION.to_le_bytes(), "format 3 accepts it");
         let (config, formation_id) = (&cluster.configs.nodes[0], cluster.get_map().formation_id);
         let label = (config.cluster.cluster_id, &config.name, config.roles, Some(formation_id));
         let mut content =
