@@ -148,6 +148,12 @@ impl Lease {
         Ok((self.send_with_settlement(deadline, build_request).await?, guard))
     }
 
+    /// Returns whether the lease has been renewed within the lease timeout, and has not ended.
+    pub(crate) fn is_fresh(&self) -> bool {
+        let timeout = self.router.get_map().settings.lease_timeout;
+        !self.is_ended() && self.state.lock().renewal_time.elapsed() < timeout
+    }
+
     pub(crate) async fn wait_until_ended(&self) {
         self.end.wait().await;
     }

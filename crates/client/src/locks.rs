@@ -39,8 +39,17 @@ impl RequiredLocks {
         self.0.iter().any(|other| Arc::ptr_eq(&other.0, &holder.0))
     }
 
+    pub(crate) fn has_holders(&self, other: &Self) -> bool {
+        other.0.iter().all(|holder| self.has_holder(holder))
+    }
+
     pub(crate) fn has_same_holders(&self, other: &Self) -> bool {
-        self.0.len() == other.0.len() && self.0.iter().all(|holder| other.has_holder(holder))
+        self.0.len() == other.0.len() && self.has_holders(other)
+    }
+
+    /// Returns false if one of the locks is revoked, or its lease may have expired. It sends no request.
+    pub(crate) fn are_known_to_be_held(&self) -> bool {
+        self.0.iter().all(LockHolder::is_known_to_be_held)
     }
 
     /// Fails with `Fenced` if one of the locks was revoked before this call.

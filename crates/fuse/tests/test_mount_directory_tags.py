@@ -135,3 +135,27 @@ def test_an_open_directory_keeps_its_resolution_after_a_crash(start_mount, clien
         assert os.listdir(descriptor) == ["grid"]
     finally:
         os.close(descriptor)
+
+
+def test_a_selector_follows_no_link(start_mount, client, directory):
+    """The kernel would check no directory on the way to its target."""
+    client.create(f"{directory}/private/secret")
+    client.create_directory(f"{directory}/tenant")
+    for name in ("", "/private"):
+        client.add_directory_tag(f"{directory}{name}", "step-1")
+    path = start_mount("--subdirectory", f"{directory}/tenant").path
+    (path / "link").symlink_to("../private")
+    for name in ("link@step-1", "link@step-*", "..@step-1", "@step-1"):
+        with pytest.raises(FileNotFoundError):
+            os.listdir(path / name)
+
+
+def test_copies_of_two_tags_share_no_file(path, client, directory, tmp_path):
+    path.with_name("hard").hardlink_to(path)
+    for step, mode in [(1, 0o644), (2, 0o600)]:
+        path.chmod(mode)
+        client.add_directory_tag(directory, f"step-{step}")
+    tags = [Path(f"{path.parent}@step-{step}") for step in (1, 2)]
+    subprocess.check_call(["cp", "-a", *tags, tmp_path])
+    statuses = [(tmp_path / tag.name / "grid").stat() for tag in tags]
+    assert [(item.st_mode & 0o777, item.st_nlink) for item in statuses] == [(0o644, 2), (0o600, 2)]

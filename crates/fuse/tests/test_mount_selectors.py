@@ -60,3 +60,33 @@ def test_default_open_of_fortran_reads_one_version_of_a_selector(path, file, tmp
         first = int(reader.stdout.readline())
         file.add_tag("step-2", file.write(0, b"\2" * 4 * MIB))
         assert (first, int(reader.communicate(b"\n", timeout=60)[0])) == (1, 1)
+
+
+def test_blocks_of_a_selected_version_omit_its_holes(path, client, file, directory):
+    file.write(0, b"x")
+    file.add_tag("step-1", version := file.truncate(64 * MIB))
+    client.add_directory_tag(directory, "step-1")
+    file.truncate(1)
+    for name in (f"{path}@{version}", f"{path}@step-*", f"{path.parent}@step-1/grid"):
+        with open(name, "rb") as stream:
+            statuses = [os.stat(name), os.fstat(stream.fileno())]
+        assert [(item.st_size, item.st_blocks * 512) for item in statuses] == [(64 * MIB, MIB)] * 2
+
+
+def test_default_open_of_fortran_does_not_create_a_missing_tag(path, file, tmp_path):
+    source = Path(__file__).with_name("programs") / "open_without_status.f90"
+    subprocess.check_call(["gfortran", source], cwd=tmp_path)
+    for selector in ("step-1", "step-*", "7"):
+        command = [tmp_path / "a.out", f"{path}@{selector}"]
+        result = subprocess.run(command, stderr=subprocess.PIPE, check=False)
+        assert result.returncode != 0 and b"No such file" in result.stderr
+    assert os.listdir(path.parent) == ["grid"]
+
+
+@pytest.mark.parametrize(
+    ("name", "mode"), [("grid@host", "ab"), ("grid@host", "w+b"), ("user@host", "a+b")]
+)
+def test_other_opens_create_a_name_with_an_at_sign(path, name, mode):
+    path.with_name(name).open(mode).close()
+    path.with_name(name).open("a+b").close()
+    assert sorted(os.listdir(path.parent)) == ["grid", name]

@@ -5,16 +5,28 @@ import fcntl
 import mmap
 import os
 import random
+import select
 import sqlite3
 import subprocess
+import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, closing
+from contextlib import ExitStack, closing, suppress
 
 import pytest
-from mount_calls import MIB, allow_refusal, expect_error, open_failing, read_with_sendfile
+from cluster_fixtures import wait_until
+from mount_calls import (
+    FLOCK_STRUCTURE,
+    MIB,
+    allow_refusal,
+    expect_error,
+    open_failing,
+    read_with_sendfile,
+)
+from mount_process import Mount
 from process_helpers import pause_cluster, pause_processes
 from test_mount_resumption import KERNEL_VERSION
+from test_mount_shutdown import detach_mount
 
 import piecelog
 
@@ -207,6 +219,41 @@ def test_unlock_commits_the_writes_under_the_lock(mount, path, file):
             assert file.read().data == data
 
 
+def request_flock(stream):
+    fcntl.flock(stream, fcntl.LOCK_EX | fcntl.LOCK_NB)
+
+
+def request_ofd_lock(stream):
+    fcntl.fcntl(stream, fcntl.F_OFD_SETLK, FLOCK_STRUCTURE.pack(fcntl.F_WRLCK, 0, 0, 0, 0))
+
+
+@pytest.mark.parametrize("request_lock", [request_flock, request_ofd_lock])
+def test_release_of_a_closed_descriptor_spares_the_next_lock(start_mount, path, file, request_lock):
+    """The kernel gives the next open the same lock owner, while the release still commits the log."""
+
+    def is_granted(stream):
+        with suppress(BlockingIOError):
+            request_lock(stream)
+            return True
+        return False
+
+    other_path, data = start_mount().path / file.path[1:], bytes(3 * MIB)
+    with path.with_name("log").open("wb", buffering=0) as log, other_path.open("wb") as other:
+        for _ in range(5):
+            first = os.open(path, os.O_WRONLY)
+            wait_until(lambda: is_granted(first))  # noqa: B023
+            for _ in range(2):
+                os.pwrite(log.fileno(), data, 0)
+            os.close(first)
+            second = os.open(path, os.O_WRONLY)
+            try:
+                wait_until(lambda: is_granted(second))  # noqa: B023
+                os.fsync(log)
+                assert not is_granted(other)
+            finally:
+                os.close(second)
+
+
 def buffer_during_outage(cluster, stream, interrupt_mount):
     """Leave a write in the buffer that has never been sent. Each attempt appends to the file."""
     while True:
@@ -274,6 +321,91 @@ def test_fsync_of_other_descriptors_reports_a_lost_buffer_once(private_cluster, 
         with expect_error(errno.ESTALE):
             os.fsync(earlier)
         os.fsync(earlier)
+
+
+def test_each_call_of_a_descriptor_fails_after_its_buffer_is_lost(private_cluster, start_mount):
+    mount = start_mount("--write-back", cluster=private_cluster)
+    with open_failing(mount.path / "file", "a+b", errno.ESTALE) as stream:
+        descriptor = stream.fileno()
+        lose_buffer(private_cluster, mount, stream)
+        target = os.open(mount.path / "copy", os.O_WRONLY | os.O_CREAT)
+        try:
+            with pytest.raises(OSError):
+                os.copy_file_range(descriptor, target, MIB, 0, 0)
+        finally:
+            with suppress(OSError):
+                os.close(target)
+        with pytest.raises(OSError):
+            read_with_sendfile(descriptor)
+        for call in [
+            lambda: os.fstat(descriptor),
+            lambda: os.lseek(descriptor, 0, os.SEEK_END),
+            lambda: os.lseek(descriptor, 0, os.SEEK_HOLE),
+            lambda: fcntl.flock(descriptor, fcntl.LOCK_EX),
+            lambda: fcntl.lockf(descriptor, fcntl.LOCK_SH),
+            lambda: os.utime(descriptor),
+            lambda: os.fchmod(descriptor, 0o600),
+            lambda: os.setxattr(descriptor, "user.units", b"K"),
+        ]:
+            with expect_error(errno.ESTALE):
+                call()
+
+
+EXITING_JOB = """
+import os, sys, time
+descriptor = os.open(sys.argv[1], os.O_WRONLY | os.O_CREAT | os.O_APPEND)
+for data in [b"one", b"two"]:
+    os.write(descriptor, data)
+print(flush=True)
+input()
+os.write(descriptor, b"sent")
+# The mount commits one batch at a time.
+time.sleep(0.5)
+os.write(descriptor, b"late")
+print(flush=True)
+"""
+
+
+def exit_during_outage(cluster, path):
+    """Leave a write in the buffer of a job that has exited. Return the context that ends the outage."""
+    command = [sys.executable, "-c", EXITING_JOB, path]
+    while True:
+        pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "bufsize": 0}
+        with subprocess.Popen(command, **pipes) as job, ExitStack() as outage:
+            job.stdout.readline()
+            outage.enter_context(pause_cluster(cluster))
+            job.stdin.write(b"\n")
+            # Only a recently renewed delegation accepts a write, so a slow attempt is repeated.
+            if select.select([job.stdout], [], [], 5)[0]:
+                assert job.wait(60) == 0
+                return outage.pop_all()
+
+
+@pytest.mark.parametrize("begin_stop", [Mount.begin_termination, detach_mount])
+def test_stop_waits_for_the_buffer_of_an_exited_job(private_cluster, start_mount, begin_stop):
+    mount = start_mount("--write-back", cluster=private_cluster)
+    with exit_during_outage(private_cluster, mount.path / "file"):
+        begin_stop(mount)
+        with pytest.raises(subprocess.TimeoutExpired):
+            mount.process.wait(8)
+    assert mount.process.wait(60) == 0
+    with piecelog.connect(private_cluster.config) as client:
+        assert client.open("/file").read().data.endswith(b"sentlate")
+
+
+def test_next_fsync_reports_the_lost_buffer_of_an_exited_job(private_cluster, start_mount):
+    mount = start_mount("--write-back", cluster=private_cluster)
+    outage = exit_during_outage(private_cluster, mount.path / "file")
+    with pause_processes(mount.process.pid):
+        outage.close()
+        with piecelog.connect(private_cluster.config) as client:
+            client.open("/file").append(b"other")
+    # This waits for the failure of the commit.
+    (mount.path / "file").stat()
+    with (mount.path / "file").open("rb") as stream:
+        with expect_error(errno.ESTALE):
+            os.fsync(stream)
+        os.fsync(stream)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the mount does not receive syncfs")

@@ -124,11 +124,16 @@ impl File {
             oldest_contiguous_version: self.versions.get_floor(),
             fence_count: self.fence_count,
             modified_unix_ms: info.committed_unix_ms,
-            // The blocks of a pending copy are not in the index yet.
-            hole_bytes: match self.index.pending_copies.is_empty() {
-                true => info.size.saturating_sub(self.index.count_blocks() * BLOCK_BYTES),
-                false => 0,
-            },
+            hole_bytes: self.count_hole_bytes(info.size),
+        }
+    }
+
+    /// Returns a lower bound of the holes of a retained version with `size`.
+    pub fn count_hole_bytes(&self, size: u64) -> u64 {
+        // The blocks of a pending copy are not in the index yet.
+        match self.index.pending_copies.is_empty() {
+            true => size.saturating_sub(self.index.count_blocks() * BLOCK_BYTES),
+            false => 0,
         }
     }
 

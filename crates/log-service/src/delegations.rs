@@ -3,6 +3,8 @@
 //! A holder relies on a delegation for `DELEGATION_VALIDITY` after it has sent an acquisition or a
 //! successful renewal. This leader has then received that request later, or has begun its term later,
 //! and revokes nothing within `REVOCATION_TIMEOUT` of either. A renewal never succeeds after a recall.
+//!
+//! A holder that waits for the response to a renewal is not silent, so the timeout restarts with that response.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -22,6 +24,9 @@ use super::{GroupRoutes, LogGroup};
 
 /// How long the leader holds a renewal or a recall. Callers probe other members after 750 ms.
 const POLL_TIMEOUT: Duration = Duration::from_millis(500);
+/// The time that a holder gets to send its next request after a pause or an outage.
+const RECONNECTION_TIMEOUT: Duration = Duration::from_millis(500);
+const SILENCE_TIMEOUT: Duration = REVOCATION_TIMEOUT.saturating_add(RECONNECTION_TIMEOUT);
 
 /// The unreplicated state of one term. Its times are those of the service clock.
 pub(super) struct DelegationTimers {
@@ -43,25 +48,33 @@ impl DelegationTimers {
     fn record_renewal(&mut self, token: DelegationToken, holder: u64, now: Duration) {
         if now >= self.pruning_time + REVOCATION_TIMEOUT {
             self.pruning_time = now;
-            self.renewals.retain(|_, &mut (_, time)| now < time + REVOCATION_TIMEOUT);
+            self.renewals.retain(|_, &mut (_, time)| now < time + SILENCE_TIMEOUT);
         }
         self.renewals.insert(token, (holder, now));
     }
 
-    /// Returns whether the delegation of `file` to `token` must be revoked.
+    fn record_request(&mut self, state: &LogState, request: &RenewDelegations, now: Duration) {
+        for held in &request.delegations {
+            if state.find_delegation(held.file) == Some(held.token) {
+                self.record_renewal(held.token, request.holder, now);
+            }
+        }
+    }
+
+    /// Returns the time until the delegation of `file` to `token` must be revoked.
     fn record_recall(
         &mut self,
         state: &LogState,
         file: FileId,
         token: DelegationToken,
         now: Duration,
-    ) -> bool {
+    ) -> Duration {
         if self.recalls.insert(token, file).is_none() {
             self.recalls.retain(|&token, &mut file| state.find_delegation(file) == Some(token));
             self.changes.send_replace(());
         }
-        now >= self.renewals.get(&token).map_or(self.start_time, |&(_, time)| time)
-            + REVOCATION_TIMEOUT
+        let renewal_time = self.renewals.get(&token).map_or(self.start_time, |&(_, time)| time);
+        (renewal_time + SILENCE_TIMEOUT).saturating_sub(now)
     }
 
     /// Returns the response to `request`, and whether its sender lacks the knowledge of a recall.
@@ -151,11 +164,7 @@ async fn renew_delegations(
     );
     let (term, deadline) = (group.replica.get_leadership().term, Instant::now() + POLL_TIMEOUT);
     let mut changes = group.update_delegation_timers(term, |timers, state, now| {
-        for held in &request.delegations {
-            if state.find_delegation(held.file) == Some(held.token) {
-                timers.record_renewal(held.token, request.holder, now);
-            }
-        }
+        timers.record_request(state, &request, now);
         timers.changes.subscribe()
     })?;
     group.replica.wait_for_read_barrier().await?;
@@ -165,7 +174,10 @@ async fn renew_delegations(
                 timers.answer_renewal(state, &request)
             })?;
         if is_urgent || Instant::now() >= deadline {
-            return Ok(ending_tokens);
+            return group.update_delegation_timers(term, |timers, state, now| {
+                timers.record_request(state, &request, now);
+                ending_tokens
+            });
         }
         let _ = timeout_at(deadline, changes.changed()).await;
     }
@@ -181,14 +193,16 @@ pub(super) async fn recall_delegation(
     })?;
     let Some(token) = token else { return Ok(()) };
     while Instant::now() < deadline {
-        let is_silent = group.update_delegation_timers(term, |timers, state, now| {
+        let remaining_time = group.update_delegation_timers(term, |timers, state, now| {
             (state.find_delegation(file.id) == Some(token))
                 .then(|| timers.record_recall(state, file.id, token, now))
         })?;
-        match is_silent {
+        match remaining_time {
             None => break,
-            Some(false) => drop(timeout_at(deadline, changes.changed()).await),
-            Some(true) => {
+            Some(time) if !time.is_zero() => {
+                let _ = timeout_at(deadline.min(Instant::now() + time), changes.changed()).await;
+            }
+            Some(_) => {
                 tracing::warn!(file = %file.id, "revoking the delegation of a silent mount, which loses any buffered writes");
                 let command = Command::ReleaseDelegation(ReleaseDelegation { file, token });
                 group.replica.execute_in_term(term, command).await??;

@@ -22,6 +22,10 @@ impl Namespace {
                 Err(describe_unexpected_directory(location))
             }
             (ExpectedEntry::AnyFile, inode) => inode.map(drop),
+            (ExpectedEntry::Owner(owner), Ok(inode)) if inode.owner != owner => {
+                Err(format_error!(Conflict, "the owner of {location} has changed"))
+            }
+            (ExpectedEntry::Owner(_), inode) => inode.map(drop),
         }
     }
 }

@@ -204,6 +204,17 @@ pub struct VersionSummary {
     /// A time since which the version that [`ListVersions::tag`] selects has not changed.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub selected_unix_ms: Option<u64>,
+    /// At least this many of the `size` bytes are holes. It counts only whole blocks of the index.
+    #[serde(default)]
+    pub hole_bytes: u64,
+}
+
+impl VersionSummary {
+    /// Returns the time of the commit, or of any later change of the tag that selects the version. It
+    /// advances whenever a tag or pattern begins to select another version, even an older one.
+    pub fn get_change_unix_ms(&self) -> u64 {
+        self.committed_unix_ms.max(self.selected_unix_ms.unwrap_or(0))
+    }
 }
 
 /// The operation that created a version.

@@ -96,11 +96,8 @@ impl LeaseTable {
         if state.is_closed {
             return Err(format_error!(InvalidArgument, "the client is closed"));
         }
-        let timeout = self.router.get_map().settings.lease_timeout;
         Ok(match state.entries.get(&group).filter(|entry| !entry.lease.is_ended()) {
-            Some(entry) if entry.lease.state.lock().renewal_time.elapsed() < timeout => {
-                LeaseLookup::Fresh(entry.lease.clone())
-            }
+            Some(entry) if entry.lease.is_fresh() => LeaseLookup::Fresh(entry.lease.clone()),
             Some(entry) => LeaseLookup::Overdue(entry.lease.clone()),
             None => LeaseLookup::Absent,
         })

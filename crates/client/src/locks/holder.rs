@@ -238,6 +238,12 @@ impl LockHolder {
         lease.map(|lease| (lease.group, lease.id))
     }
 
+    pub(super) fn is_known_to_be_held(&self) -> bool {
+        let state = self.0.state.lock();
+        state.ranges.is_empty()
+            || !state.is_revoked && state.lease.as_ref().is_some_and(|lease| lease.is_fresh())
+    }
+
     /// Makes the client learn whether the lease of the locks has ended.
     pub(super) async fn renew_lease(&self) -> Result<()> {
         let Some(lease) = self.find_lease().await? else { return Ok(()) };

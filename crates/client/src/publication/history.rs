@@ -42,24 +42,21 @@ impl File {
 
     /// Returns the commit time of the newest retained version up to `version`.
     pub async fn fetch_commit_unix_ms(&self, version: Version) -> Result<Option<u64>> {
-        self.fetch_selection_unix_ms(&VersionSelector::Number(version), version).await
+        let summary = self.fetch_selection(&VersionSelector::Number(version), version).await?;
+        Ok(summary.map(|summary| summary.committed_unix_ms))
     }
 
-    /// Like [`Self::fetch_commit_unix_ms`], for a `version` that `selector` has selected. The time
-    /// advances whenever a tag or pattern begins to select another version, even an older one.
-    pub async fn fetch_selection_unix_ms(
+    /// Describes the newest retained version up to `version`, which `selector` has selected.
+    pub async fn fetch_selection(
         &self,
         selector: &VersionSelector,
         version: Version,
-    ) -> Result<Option<u64>> {
+    ) -> Result<Option<VersionSummary>> {
         let tag =
             if let VersionSelector::Tag(tag) = selector { Some(tag.to_string()) } else { None };
         let request =
             ListVersions { file: self.key, before: Some(version.next()), max_count: 1, tag };
-        let summaries = self.query_log(&request).await?;
-        Ok(summaries
-            .first()
-            .map(|summary| summary.committed_unix_ms.max(summary.selected_unix_ms.unwrap_or(0))))
+        Ok(self.query_log(&request).await?.pop())
     }
 
     /// Returns ascending, disjoint ranges that cover every byte in which two versions differ.

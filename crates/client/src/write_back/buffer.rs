@@ -105,6 +105,10 @@ impl Buffer {
 
     /// Returns whether the open batch can take a write that requires `locks`.
     pub(super) fn has_space(&self, locks: &RequiredLocks, is_memory_low: bool) -> bool {
+        // If a revoked lock fails the running batch, it must lose only writes that require that lock.
+        if self.running_batch.as_ref().is_some_and(|(batch, _)| !locks.has_holders(&batch.locks)) {
+            return false;
+        }
         let batch = &self.open_batch;
         batch.start_time.is_none()
             || !is_memory_low

@@ -94,6 +94,11 @@ impl Delegation {
                 return Some(Ok(None));
             } else if !buffer.is_usable(now) {
                 return None;
+            } else if !locks.are_known_to_be_held() {
+                // A direct commit confirms them, so that a write under a revoked lock fails by itself.
+                buffer.phase = Phase::Ending;
+                self.work.notify_one();
+                return Some(Ok(None));
             } else if !buffer.has_space(locks, is_memory_low) {
                 buffer.request_commit();
                 self.work.notify_one();

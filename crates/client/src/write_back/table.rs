@@ -10,7 +10,7 @@ use futures::future::join_all;
 use piecelog_proto::log::delegations::{
     DelegationToken, HeldDelegation, MAX_DELEGATION_COUNT, RenewDelegations,
 };
-use piecelog_proto::{FileKey, GroupId, Result, Version};
+use piecelog_proto::{FileKey, GroupId, Result, Version, format_error};
 use piecelog_runtime::sync::Mutex;
 use tokio::time::{Instant, sleep_until};
 
@@ -58,6 +58,22 @@ pub struct WriteBackStatistics {
 }
 
 impl Client {
+    /// Waits until all buffered writes are committed. Fails if any is lost meanwhile, or after the timeout.
+    pub async fn commit_buffers(&self) -> Result<()> {
+        let table = &self.session.delegations;
+        let previous_count = table.lost_buffer_count.load(Relaxed);
+        let delegations = table.list_delegations();
+        let commits = delegations.iter().map(|delegation| delegation.commit_buffer());
+        join_all(Vec::from_iter(commits)).await.into_iter().collect::<Result<()>>()?;
+        match table.lost_buffer_count.load(Relaxed) - previous_count {
+            0 => Ok(()),
+            count => Err(format_error!(
+                OutcomeUnknown,
+                "the buffered writes to {count} files may be lost"
+            )),
+        }
+    }
+
     pub fn get_write_back_statistics(&self) -> WriteBackStatistics {
         let table = &self.session.delegations;
         WriteBackStatistics {

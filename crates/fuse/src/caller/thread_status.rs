@@ -1,4 +1,4 @@
-//! The fields of `status`, `stat` and `limits` in `/proc/TID` that the mount needs.
+//! The fields of `status`, `stat`, `limits` and the ID maps in `/proc/TID` that the mount needs.
 
 use std::{fs, io};
 
@@ -67,6 +67,16 @@ pub(crate) fn find_file_size_limit(thread_id: u32) -> io::Result<Option<u64>> {
     let text = fs::read_to_string(format!("/proc/{thread_id}/limits"))?;
     let limits = text.lines().find_map(|line| line.strip_prefix("Max file size"));
     Ok(limits.and_then(|limits| limits.split_whitespace().next()?.parse().ok()))
+}
+
+/// Returns whether `map_name`, which is `uid_map` or `gid_map`, maps `id` into the user namespace of `thread_id`.
+pub(crate) fn is_id_mapped(thread_id: u32, map_name: &str, id: u32) -> bool {
+    let has_id = |line: &str| {
+        let fields = Vec::<u64>::from_iter(line.split_whitespace().flat_map(str::parse::<u64>));
+        matches!(fields[..], [_, start, count] if (start..start + count).contains(&id.into()))
+    };
+    let text = fs::read_to_string(format!("/proc/{thread_id}/{map_name}"));
+    text.is_ok_and(|text| text.lines().any(has_id))
 }
 
 /// The numbers of fields in proc_pid_stat(5).

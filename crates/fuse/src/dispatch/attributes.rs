@@ -6,7 +6,6 @@ use fuser::asynchronous::{AttrResponse, RequestContext};
 use fuser::{Errno, FileHandle, INodeNo, SetAttr};
 use piecelog_client::EntryKind;
 use piecelog_proto::limits::MAX_FILE_BYTES;
-use piecelog_proto::namespace::{AttributeChanges, Owner};
 
 use crate::caller::Caller;
 use crate::caller::helper_threads::is_own_thread;
@@ -14,7 +13,7 @@ use crate::dispatch::Dispatcher;
 use crate::error::{Result, convert_error};
 use crate::files::handles::OpenFile;
 use crate::kernel_cache::attributes::{VersionStatus, build_attributes};
-use crate::namespace::attribute_changes::{TimeChanges, is_outside_setgid_group};
+use crate::namespace::attribute_changes::{AttributeRequest, TimeChanges};
 
 /// The kernel checks the attributes before each read of a pinned version. Only its link count changes.
 const SNAPSHOT_ATTRIBUTE_TTL: Duration = Duration::from_millis(250);
@@ -112,40 +111,29 @@ impl Dispatcher {
         if node.selector.is_some() {
             return Err(Errno::EROFS);
         }
-        let old_owner = node.get_owner();
-        let owner = Some(Owner {
-            user_id: changes.uid.unwrap_or(old_owner.user_id),
-            group_id: changes.gid.unwrap_or(old_owner.group_id),
-        })
-        .filter(|&owner| owner != old_owner);
         if let Some(size) = changes.size {
             self.namespace.clear_privileges(context, number).await?;
             let caller = self.kernel.identify_caller(thread_id, number);
             self.truncate_file(caller, user_id, number, handle, size).await?;
             self.kernel.cache.record_write(node.get_file_key()?, number, size).await;
         }
-        let mode = changes.mode.map(|mode| mode.bits());
         // A truncation sets the time by itself.
         let modified = changes.mtime.filter(|_| changes.size.is_none());
-        let times = TimeChanges { accessed: changes.atime, modified };
-        let sets_mode_or_times = mode.is_some() || times != TimeChanges::default();
+        let request = AttributeRequest {
+            mode: changes.mode.map(|mode| mode.bits()),
+            user_id: changes.uid,
+            group_id: changes.gid,
+            times: TimeChanges { accessed: changes.atime, modified },
+            is_truncation: false,
+        };
         // A request without any change may be `chown(-1, -1)`, which the kernel permits to every user.
-        let is_empty = !sets_mode_or_times && changes.size.is_none();
-        let clears_privileges = changes.uid.or(changes.gid).is_some()
-            || is_empty && user_id.is_none_or(|id| [0, old_owner.user_id].contains(&id));
+        let clears_privileges = changes.size.is_none()
+            && user_id.is_none_or(|id| [0, node.get_owner().user_id].contains(&id));
         let mut latest_status = None;
-        if clears_privileges || sets_mode_or_times {
-            let is_outside_group = clears_privileges && is_outside_setgid_group(context, &node);
-            let changes = AttributeChanges {
-                mode,
-                owner,
-                clears_privileges,
-                is_outside_group,
-                ..Default::default()
-            };
+        if clears_privileges || request != AttributeRequest::default() {
             let node;
             (node, latest_status) =
-                self.namespace.store_attributes(user_id, number, changes, times).await?;
+                self.namespace.store_attributes(context, number, request).await?;
             // After a later `ESTALE`, the kernel would repeat the change on another directory.
             if node.entry.get_file().is_none() {
                 let attributes = build_attributes(&node, Default::default());

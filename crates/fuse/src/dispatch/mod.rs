@@ -30,6 +30,7 @@ use piecelog_proto::namespace::{self, ExpectedEntry, NamespaceChange, SpecialKin
 
 use crate::caller::helper_threads::is_own_thread;
 use crate::caller::system_call::MAX_REQUEST_BYTES;
+use crate::caller::thread_status::is_exiting;
 use crate::dispatch::attributes::AttributeUse;
 use crate::dispatch::metrics::RequestMetrics;
 use crate::dispatch::resumption::{Resumption, convert_resent_refusal, get_request_id, is_resent};
@@ -119,12 +120,16 @@ impl Dispatcher {
             return Ok(());
         }
         let open_file = self.files.opens.get_item(handle)?;
+        let key = open_file.file.key();
+        let holders = self.locks.table.close_holders(key, |request| {
+            request.owner == owner && request.inode_number == open_file.inode_number
+        });
         self.files.publish_writes(thread_id, number, &open_file).await;
         open_file.has_closed_descriptor.store(true, Ordering::SeqCst);
-        let is_released = |request: &LockRequest| {
-            request.owner == owner && request.inode_number == open_file.inode_number
-        };
-        self.locks.release_locks(open_file.file.key(), is_released).await;
+        self.locks.release_locks(key, holders).await;
+        if open_file.find_buffer_loss().is_some() && !is_exiting(thread_id) {
+            open_file.record_loss_report();
+        }
         open_file.get_writer().map_or(Ok(()), Writer::get_close_error)
     }
 }
@@ -288,9 +293,8 @@ impl AsyncFilesystem for Dispatcher {
         flags: XattrFlags,
         clears_setgid: bool,
     ) -> Result<()> {
-        let (user_id, value) = (context.uid(), Some(value));
         self.namespace
-            .set_extended_attribute(user_id, number, name, value, flags, clears_setgid)
+            .set_extended_attribute(context, number, name, Some(value), flags, clears_setgid)
             .await
     }
 
@@ -301,7 +305,7 @@ impl AsyncFilesystem for Dispatcher {
         name: &OsStr,
     ) -> Result<()> {
         let flags = XattrFlags::empty();
-        self.namespace.set_extended_attribute(context.uid(), number, name, None, flags, false).await
+        self.namespace.set_extended_attribute(context, number, name, None, flags, false).await
     }
 
     async fn create(
@@ -319,6 +323,12 @@ impl AsyncFilesystem for Dispatcher {
         let exist_ok = flags.0 & libc::O_EXCL == 0;
         if flags.acc_mode() == OpenAccMode::O_RDWR {
             self.kernel.require_read_guard()?;
+        }
+        // Fortran and SQLite open their input in this way.
+        if flags.acc_mode() != OpenAccMode::O_WRONLY
+            && flags.0 & (libc::O_EXCL | libc::O_TRUNC) == 0
+        {
+            self.namespace.refuse_missing_version(parent, name).await?;
         }
         let creation = self.files.held_files.begin_creation()?;
         let deadline = Instant::now() + self.client.options().timeout;
@@ -586,7 +596,7 @@ impl AsyncFilesystem for Dispatcher {
         &self,
         context: &RequestContext,
         _: INodeNo,
-        source: FileHandle,
+        source_handle: FileHandle,
         source_offset: u64,
         target_number: INodeNo,
         target: FileHandle,
@@ -598,14 +608,17 @@ impl AsyncFilesystem for Dispatcher {
             let open_file = self.files.opens.get_item(handle);
             open_file.map_err(|error| convert_resent_refusal(context, error))
         };
-        let (source, target) = (get_open(source)?, get_open(target)?);
+        let (source, target) = (get_open(source_handle)?, get_open(target)?);
         let range = ByteRange::new(source_offset, source_offset.saturating_add(length));
         let bound_target = self.locks.bind_change(context.uid(), &target.file);
         let copy = async {
             self.check_change(context)?;
             target.get_writer().ok_or(Errno::EBADF)?.release_delegation().await?;
             self.namespace.clear_privileges(context, target_number).await?;
-            self.files.copy_range(context.pid(), &source, range, &bound_target, target_offset).await
+            let locks = self.locks.table.list_read_locks(source.file.key(), source_handle, None);
+            self.files
+                .copy_range(context.pid(), &source, &locks, range, &bound_target, target_offset)
+                .await
         };
         let byte_count = copy.await.inspect_err(|&error| {
             target.get_writer().inspect(|writer| writer.record_failure(error));
@@ -629,8 +642,7 @@ impl AsyncFilesystem for Dispatcher {
         let open_file = self.files.opens.get_item(handle)?;
         self.files.publish_writes(context.pid(), number, &open_file).await;
         open_file.file.commit_buffer().await.map_err(convert_error)?;
-        self.files.share_losses(open_file.file.key());
-        let shared_result = open_file.shared_losses.take_error();
+        let shared_result = self.files.take_shared_loss(&open_file);
         open_file.get_writer().map_or(Ok(()), Writer::take_sync_error).and(shared_result)
     }
 
@@ -645,12 +657,14 @@ impl AsyncFilesystem for Dispatcher {
         if handle == HELPER_HANDLE {
             return Ok(());
         }
+        self.files.finish_writes(handle).await;
         self.forget_open(handle);
         let open_file = self.files.opens.remove_item(handle);
         // An open that a successor could not restore still has its locks.
         let key = open_file.as_ref().map(|open_file| open_file.file.key()).ok();
         if let Some(key) = key.or_else(|| self.locks.table.find_locked_file(handle)) {
-            self.locks.release_locks(key, |request| request.handle == handle).await;
+            let holders = self.locks.table.close_holders(key, |request| request.handle == handle);
+            self.locks.release_locks(key, holders).await;
         }
         let open_file = open_file?;
         self.kernel.cache.remove_open(open_file.file.key(), handle);
@@ -695,6 +709,7 @@ impl AsyncFilesystem for Dispatcher {
         let request = LockRequest { range: ByteRange::new(start, last + 1), process_id, ..request };
         let request = self.locks.resolve_lock_range(context.pid(), request).await?;
         let _caller = self.kernel.cache.lookups.register_caller(context.pid());
+        self.locks.release_previous_owner(context.pid(), &request).await?;
         self.locks.set_range_lock(context, request, !non_blocking).await
     }
 
@@ -711,6 +726,7 @@ impl AsyncFilesystem for Dispatcher {
         let request = self.locks.build_request(context, handle, owner, lock_type)?;
         let request = LockRequest { kind: LockKind::Flock, process_id, ..request };
         let _caller = self.kernel.cache.lookups.register_caller(context.pid());
+        self.locks.release_previous_owner(context.pid(), &request).await?;
         self.locks.set_flock(context, number, request, !non_blocking, is_resent(context)).await
     }
 }

@@ -8,7 +8,7 @@ use crate::error::Result;
 use crate::files::handles::RELEASE_DELAY;
 use crate::files::open::NewOpen;
 use crate::kernel_cache::nodes::Node;
-use crate::namespace::attribute_changes::TimeChanges;
+use crate::namespace::attribute_changes::{AttributeRequest, TimeChanges};
 
 impl Dispatcher {
     /// Opens the node `number`, which the kernel has looked up.
@@ -35,11 +35,8 @@ impl Dispatcher {
         {
             // The truncation creates no version, but `: > stamp` must still set the time.
             let times = TimeChanges { accessed: None, modified: Some(TimeOrNow::Now) };
-            match self
-                .namespace
-                .store_attributes(context.uid(), number, Default::default(), times)
-                .await
-            {
+            let request = AttributeRequest { times, is_truncation: true, ..Default::default() };
+            match self.namespace.store_attributes(context, number, request).await {
                 // Another machine has moved the file, and a reopen has no path to resolve again.
                 Err(Errno::ESTALE) if node.is_pinned.is_some() => {}
                 result => drop(result?),

@@ -10,7 +10,7 @@ use fuser::{Errno, FileHandle, INodeNo};
 use futures::TryStreamExt;
 use parking_lot::Mutex;
 use piecelog_client::{
-    ByteRange, Error, ErrorKind, File, FileKey, TransactionMode, VersionSelector,
+    ByteRange, Error, ErrorKind, File, FileKey, RequiredLocks, TransactionMode, VersionSelector,
 };
 use rustc_hash::FxHashMap;
 
@@ -149,12 +149,16 @@ impl OpenFile {
     pub(crate) async fn fetch_status(&self) -> Result<VersionStatus> {
         match &self.access {
             Access::Snapshot(version) => Ok(version.get_status()),
-            Access::Latest(_) => Ok(self.file.stat().await.map_err(convert_error)?.into()),
+            Access::Latest(_) => {
+                // This also commits the buffer.
+                let status = self.file.stat().await.map_err(convert_error)?;
+                self.require_intact_buffer().map(|()| status.into())
+            }
         }
     }
 
-    /// Unless the read `is_direct`, it fills the page cache. A direct read of the latest version uses
-    /// `read_handle`.
+    /// Unless the read `is_direct`, it fills the page cache. A read of the latest version requires the
+    /// locks of `read_handle`.
     pub(crate) async fn read_range(
         &self,
         read_handle: &File,
@@ -188,7 +192,10 @@ impl OpenFile {
                 Err(Errno::EINVAL)
             }
             Access::Latest(_) => {
-                Ok(self.file.read(offset, length).await.map_err(convert_read_error)?.data)
+                self.require_committed_writes().await?;
+                let data = self.file.read(offset, length).await.map_err(convert_read_error)?.data;
+                let locks = read_handle.get_required_locks();
+                locks.confirm_locks().await.map(|()| data).map_err(convert_read_error)
             }
         }
     }
@@ -258,15 +265,17 @@ impl Files {
     }
 
     /// Copies `range` of `source` to `offset` of `target` as one version, and returns its length.
+    /// A read of the latest version requires `source_locks`.
     pub(crate) async fn copy_range(
         &self,
         thread_id: u32,
         source: &OpenFile,
+        source_locks: &RequiredLocks,
         range: ByteRange,
         target_file: &File,
         offset: u64,
     ) -> Result<u64> {
-        let attempt = || self.try_copy(thread_id, source, range, target_file, offset);
+        let attempt = || self.try_copy(thread_id, source, source_locks, range, target_file, offset);
         repeat_attempts(self.client.options().timeout, Errno::EIO, attempt).await
     }
 
@@ -274,6 +283,7 @@ impl Files {
         &self,
         thread_id: u32,
         source: &OpenFile,
+        source_locks: &RequiredLocks,
         range: ByteRange,
         target: &File,
         offset: u64,
@@ -290,7 +300,11 @@ impl Files {
             }
             return Ok(byte_count);
         }
+        source.require_committed_writes().await?;
         let snapshot = source.file.pin(source.use_selector()).await.map_err(convert_error)?;
+        if !source.is_snapshot() {
+            source_locks.confirm_locks().await.map_err(convert_error)?;
+        }
         self.refresh_process(source, snapshot.size()).await;
         // The kernel ends `range` at its last known size, which may be that of an earlier version.
         if !source.is_snapshot()

@@ -21,8 +21,10 @@ pub(crate) mod writer;
 
 use std::sync::Arc;
 
+use fuser::Errno;
 use parking_lot::Mutex;
-use piecelog_client::{Client, NamespaceCache};
+use piecelog_client::{Client, FileKey, NamespaceCache};
+use rustc_hash::FxHashMap;
 
 use crate::files::handles::{HandleTable, OpenFile};
 use crate::files::holds::HeldFiles;
@@ -36,6 +38,8 @@ pub(crate) struct Files {
     pub(crate) names: NamespaceCache,
     pub(crate) held_files: Arc<HeldFiles>,
     private_numbers: Mutex<PrivateNumbers>,
+    /// The losses of released opens that no program has learned of.
+    unreported_losses: Mutex<FxHashMap<FileKey, Errno>>,
 }
 
 impl Files {
@@ -49,6 +53,7 @@ impl Files {
             opens: HandleTable::new(counter_start),
             held_files,
             private_numbers: Mutex::new(PrivateNumbers(counter_start)),
+            unreported_losses: Mutex::default(),
         }
     }
 }

@@ -20,7 +20,7 @@ pub(crate) struct VersionStatus {
     pub(crate) size: u64,
     /// The time of the commit, or of any later change of the tag that selects the version.
     pub(crate) commit_unix_ms: u64,
-    /// A lower bound, which is 0 for a version that has been selected by its number or a tag.
+    /// A lower bound, which counts the blocks in which no retained version has data.
     pub(crate) hole_bytes: u64,
 }
 

@@ -42,7 +42,8 @@ impl Node {
             (Some(VersionSelector::Tag(pattern)), _) if self.shares_number_across_versions() => {
                 hasher.hash_one((key.id, pattern))
             }
-            _ => hasher.hash_one((key.id, Some(version))),
+            // The same version can have other attributes in another tree.
+            _ => hasher.hash_one((key.id, version, self.tagged.as_ref().map(|tagged| tagged.tree))),
         };
         INodeNo(VERSION_PREFIX | hash >> 2)
     }

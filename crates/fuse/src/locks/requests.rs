@@ -13,6 +13,7 @@ use crate::caller::system_call::{find_lock_distance_from_end, is_setting_ofd_loc
 use crate::error::{Result, convert_error};
 use crate::files::handles::{OpenFile, RELEASE_DELAY};
 use crate::locks::Locks;
+use crate::locks::table::ClosedHolder;
 
 pub(crate) const WHOLE_FILE: ByteRange = ByteRange { start: 0, end: 1 << 63 };
 const CYCLE_RETRY_INTERVAL: Duration = Duration::from_millis(100);
@@ -175,7 +176,11 @@ impl Locks {
             }
             return Ok(());
         }
-        let holder = self.table.record_request(context.pid(), open_file, request);
+        let holder = self.table.record_request(context.pid(), open_file, request).await;
+        // A downgrade must work after a loss, because SQLite unlocks in steps.
+        if mode == LockMode::Exclusive || !holder.list_unlocked_ranges(range).is_empty() {
+            open_file.require_intact_buffer()?;
+        }
         let mut range_request = RangeRequest { range, mode, process_id, is_ofd_wait: false };
         if kind == LockKind::Flock && holder.excludes(range, LockMode::Exclusive) {
             if acquire_range(&holder, range_request, future::ready(())).await? {
@@ -214,16 +219,30 @@ impl Locks {
         }
     }
 
-    /// Releases all locks on the file `key` whose last request satisfies `is_released`.
-    pub(crate) async fn release_locks(
-        &self,
-        key: FileKey,
-        is_released: impl Fn(&LockRequest) -> bool,
-    ) {
-        let holders = self.table.list_holders(key, is_released);
-        join_all(holders.iter().map(|holder| holder.release_range(WHOLE_FILE))).await;
+    /// Releases all locks of `holders`, which are those of the file `key`.
+    pub(crate) async fn release_locks(&self, key: FileKey, holders: Vec<ClosedHolder>) {
+        join_all(holders.iter().map(|closed| closed.holder.release_range(WHOLE_FILE))).await;
         drop(holders);
         self.table.remove_unused_holders(key);
+    }
+
+    /// Must precede each `request` that sets a lock. Releases the locks of a closed owner whose ID the
+    /// kernel has reused for its sender.
+    pub(crate) async fn release_previous_owner(
+        &self,
+        thread_id: u32,
+        request: &LockRequest,
+    ) -> Result<()> {
+        let key = self.files.opens.get_item(request.handle)?.file.key();
+        // The owner of a `flock` or an OFD lock has one handle, whose `release` can arrive at any time.
+        while let Some(handle) = self.table.wait_for_closes(key, request).await
+            && handle != request.handle
+            && (request.kind == LockKind::Flock || is_setting_ofd_lock(thread_id).await)
+        {
+            let holders = self.table.close_holders(key, |other| other.handle == handle);
+            self.release_locks(key, holders).await;
+        }
+        Ok(())
     }
 
     pub(crate) async fn find_lock_conflict(

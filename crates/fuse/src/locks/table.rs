@@ -11,6 +11,7 @@ use parking_lot::Mutex;
 use piecelog_client::{FileKey, LockHolder, RequiredLocks};
 use piecelog_proto::log::locks::{LockKind, LockMode};
 use rustc_hash::FxHashMap;
+use tokio::sync::watch;
 
 use crate::caller::job::Job;
 use crate::files::handles::OpenFile;
@@ -28,6 +29,15 @@ struct Entry {
     job: Option<Job>,
     /// Identifies the saved records.
     number: u64,
+    /// Has a receiver for each [`ClosedHolder`].
+    closes: watch::Sender<()>,
+}
+
+/// A holder whose locks a close is releasing. The kernel reuses the ID of an owner before it has the
+/// response, so each new request with that ID waits until this value is dropped.
+pub(crate) struct ClosedHolder {
+    pub(super) holder: LockHolder,
+    _receiver: watch::Receiver<()>,
 }
 
 impl Entry {
@@ -128,8 +138,64 @@ impl LockTable {
         entry.map(|entry| entry.holder.clone())
     }
 
+    /// Like [`Self::list_holders`], for the holders whose locks the caller is about to release.
+    pub(crate) fn close_holders(
+        &self,
+        key: FileKey,
+        is_selected: impl Fn(&LockRequest) -> bool,
+    ) -> Vec<ClosedHolder> {
+        (self.entries.lock().get(&key).into_iter().flatten())
+            .filter(|entry| is_selected(&entry.request) && entry.has_lock())
+            .map(|entry| ClosedHolder {
+                holder: entry.holder.clone(),
+                _receiver: entry.closes.subscribe(),
+            })
+            .collect()
+    }
+
+    /// Passes the entries of the file `key` to `update`, once the sender of `request` has no [`ClosedHolder`].
+    async fn update_after_closes<T>(
+        &self,
+        key: FileKey,
+        request: &LockRequest,
+        update: impl FnOnce(&mut Vec<Entry>) -> T,
+    ) -> T {
+        loop {
+            let closes = {
+                let mut table = self.entries.lock();
+                let entries = table.entry(key).or_default();
+                let entry = entries.iter().find(|entry| entry.is_sender_of(request));
+                match entry.filter(|entry| !entry.closes.is_closed()) {
+                    Some(entry) => entry.closes.clone(),
+                    None => {
+                        let result = update(entries);
+                        if entries.is_empty() {
+                            table.remove(&key);
+                        }
+                        return result;
+                    }
+                }
+            };
+            closes.closed().await;
+        }
+    }
+
+    /// Waits for the closes of the sender of `request`. If it still has locks, returns the handle of its
+    /// last request.
+    pub(crate) async fn wait_for_closes(
+        &self,
+        key: FileKey,
+        request: &LockRequest,
+    ) -> Option<FileHandle> {
+        self.update_after_closes(key, request, |entries| {
+            let entry = entries.iter().find(|entry| entry.is_sender_of(request))?;
+            entry.has_lock().then_some(entry.request.handle)
+        })
+        .await
+    }
+
     /// Returns the holder that sends `request`, which asks for a lock on `open_file`.
-    pub(crate) fn record_request(
+    pub(crate) async fn record_request(
         &self,
         thread_id: u32,
         open_file: &OpenFile,
@@ -137,18 +203,19 @@ impl LockTable {
     ) -> LockHolder {
         let job =
             (request.mode == LockMode::Exclusive).then(|| Job::new(thread_id, request.process_id));
-        let mut table = self.entries.lock();
-        let entries = table.entry(open_file.file.key()).or_default();
-        entries.retain(|entry| !entry.holder.is_unused());
-        let entry = match entries.iter().position(|entry| entry.is_sender_of(&request)) {
-            Some(index) => &mut entries[index],
-            None => entries.push_mut(self.create_entry(&open_file.file, request)),
-        };
-        entry.request = request;
-        entry.has_latest_descriptor |= !open_file.is_snapshot();
-        entry.job = job.or(entry.job.take());
-        self.save_entry(open_file.file.key(), entry);
-        entry.holder.clone()
+        self.update_after_closes(open_file.file.key(), &request, |entries| {
+            entries.retain(|entry| !entry.holder.is_unused());
+            let entry = match entries.iter().position(|entry| entry.is_sender_of(&request)) {
+                Some(index) => &mut entries[index],
+                None => entries.push_mut(self.create_entry(&open_file.file, request)),
+            };
+            entry.request = request;
+            entry.has_latest_descriptor |= !open_file.is_snapshot();
+            entry.job = job.or(entry.job.take());
+            self.save_entry(open_file.file.key(), entry);
+            entry.holder.clone()
+        })
+        .await
     }
 
     pub(crate) fn remove_unused_holders(&self, key: FileKey) {

@@ -160,6 +160,22 @@ impl Namespace {
         Ok(self.register_node(node, None).1)
     }
 
+    /// Fails if `name` is no entry, but `NAME@SELECTOR` beside a file or a link `NAME`. A new file would
+    /// pass for that version, and hide it once it exists.
+    pub(crate) async fn refuse_missing_version(&self, parent: INodeNo, name: &OsStr) -> Result<()> {
+        let ChildEntry { key, .. } = self.locate_child(parent, name)?;
+        let Some((name, _)) = key.name.rsplit_once('@').filter(|(name, _)| !name.is_empty()) else {
+            return Ok(());
+        };
+        match self.look_up(&EntryKey::new(key.directory, name)).await {
+            Ok(inode) if inode.get_file().is_some() || inode.is_symbolic_link() => {
+                self.look_up(&key).await.map(drop)
+            }
+            Ok(_) | Err(Errno::ENOENT) => Ok(()),
+            Err(error) => Err(error),
+        }
+    }
+
     /// Returns the node, and whether this call has created its file, which then has `hold`.
     pub(crate) async fn create_file(
         &self,

@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use fuser::asynchronous::RequestContext;
 use fuser::{Errno, INodeNo, XattrFlags};
 use piecelog_proto::namespace::{
     ACCESS_ACL_NAME, DEFAULT_ACL_NAME, ExtendedAttributeChange, Inode, InodeDetails,
@@ -13,7 +14,9 @@ use piecelog_proto::namespace::{
 
 use crate::caller::helper_threads::is_own_thread;
 use crate::error::{Result, convert_error};
+use crate::files::handles::OpenFile;
 use crate::namespace::Namespace;
+use crate::namespace::change_permissions::ChangePermissions;
 
 /// Lets a library continue on a file with the native client. It is computed, and not listed.
 const FILE_KEY_NAME: &str = "user.piecelog.file_key";
@@ -65,7 +68,7 @@ impl Namespace {
     /// A `value` of `None` removes the attribute.
     pub(crate) async fn set_extended_attribute(
         &self,
-        user_id: Option<u32>,
+        context: &RequestContext,
         number: INodeNo,
         name: &OsStr,
         value: Option<&[u8]>,
@@ -85,17 +88,27 @@ impl Namespace {
             Some(_) if flags.contains(XattrFlags::XATTR_REPLACE) => Some(true),
             Some(_) => flags.contains(XattrFlags::XATTR_CREATE).then_some(false),
         };
-        let (name, value) = (name.into(), value.map(Bytes::copy_from_slice));
-        let change = ExtendedAttributeChange { name, value, must_exist, clears_setgid };
-        let change =
-            NamespaceChange::SetExtendedAttribute { location: node.entry.id.into(), change };
-        let locks = self.locks.table.list_change_locks(user_id, node.entry.get_file().as_slice());
-        let inode = match self.apply_change(change, Default::default(), &locks).await {
-            Err(Errno::ENOENT) if must_exist == Some(true) => return Err(Errno::ENODATA),
-            inode => inode.map_err(|error| self.request_new_lookup(&node, error))?,
+        if let Some(open_file) = OpenFile::from_node(&node) {
+            open_file.require_intact_buffer()?;
+        }
+        let build_change = |permissions: &ChangePermissions, location| {
+            // For any other attribute, the kernel has fetched the mode and the owner.
+            if [ACCESS_ACL_NAME, DEFAULT_ACL_NAME].contains(&name) {
+                permissions.require_owner()?;
+            }
+            // The kernel also asks for that with a default ACL, which no local file system does.
+            let clears_setgid = name == ACCESS_ACL_NAME
+                && value.is_some()
+                && (clears_setgid && permissions.is_owner_unchanged
+                    || !permissions.may_keep_setgid());
+            let (name, value) = (name.into(), value.map(Bytes::copy_from_slice));
+            let change = ExtendedAttributeChange { name, value, must_exist, clears_setgid };
+            Ok(NamespaceChange::SetExtendedAttribute { location, change })
         };
-        self.kernel.nodes.lock().get_node(number)?.record_inode(inode);
-        Ok(())
+        match self.change_current_inode(context, number, build_change).await {
+            Err(Errno::ENOENT) if must_exist == Some(true) => Err(Errno::ENODATA),
+            result => result.map(drop).map_err(|error| self.request_new_lookup(&node, error)),
+        }
     }
 
     /// `inode` is that of the node `number`.

@@ -2,6 +2,7 @@
 
 pub(crate) mod attribute_changes;
 pub(crate) mod cached_requests;
+pub(crate) mod change_permissions;
 pub(crate) mod directory_lookups;
 pub(crate) mod entries;
 pub(crate) mod inode_details;

@@ -12,7 +12,6 @@ use piecelog_client::{
     EntryKey, ErrorKind, Inode, InodeId, Location, TaggedEntry, TreeKey, VersionSelector,
 };
 use piecelog_proto::directory_tags::TreeSelection;
-use piecelog_proto::namespace::LinkPolicy;
 
 use crate::error::{Result, convert_error};
 use crate::kernel_cache::attributes::get_file_type;
@@ -29,8 +28,8 @@ impl Namespace {
     /// Resolves `DIRECTORY@SELECTOR`, which is the name of no entry.
     pub(crate) async fn look_up_tree(&self, child: ChildEntry) -> Result<EntryResponse> {
         let (name, _) = child.key.name.rsplit_once('@').unwrap_or_default();
-        let location = Location { links: LinkPolicy::FollowParents, ..child.location };
-        let tree = match self.client.look_up_tagged(location, TreeSelection::InPath).await {
+        // The location follows no link, because the kernel would check no directory on the way to its target.
+        let tree = match self.client.look_up_tagged(child.location, TreeSelection::InPath).await {
             Err(error) if error.kind == ErrorKind::InvalidArgument => None,
             // A name that is hidden from the token counts as absent.
             Err(error) if error.kind == ErrorKind::PermissionDenied && !name.is_empty() => {
@@ -59,7 +58,9 @@ impl Namespace {
             Location::from_name(directory.entry.inode.id, &key.name).map_err(convert_error)?;
         let child = self.client.look_up_tagged(location, TreeSelection::Key(directory.tree)).await;
         let entry = child.map_err(convert_error)?.ok_or(Errno::ENOENT)?.top().clone();
-        Ok(self.register_tagged_node(build_node(directory.tree, directory.view, key, entry)))
+        let mut node = build_node(directory.tree, directory.view, key, entry);
+        node.reported_status = self.files.fetch_tagged_status(&node).await;
+        Ok(self.register_tagged_node(node))
     }
 
     pub(crate) async fn list_tagged_directory(
@@ -80,7 +81,7 @@ impl Namespace {
     }
 
     fn register_tagged_node(&self, node: Node) -> EntryResponse {
-        let status = node.find_tagged_status();
+        let status = node.reported_status;
         self.register_node(node, status).1
     }
 }

@@ -143,6 +143,7 @@ pub async fn resume_mount(
 }
 
 struct Layers {
+    client: Client,
     kernel: Arc<KernelState>,
     files: Arc<Files>,
     waiting: WaitingDispatcher,
@@ -156,8 +157,8 @@ impl Layers {
         std::mem::forget(kernel.saved.clone());
         let files = Arc::new(Files::new(client.clone(), kernel.clone()));
         let waiting =
-            WaitingDispatcher::new(Dispatcher::new(client, kernel.clone(), files.clone()));
-        Self { kernel, files, waiting, poller: Arc::default() }
+            WaitingDispatcher::new(Dispatcher::new(client.clone(), kernel.clone(), files.clone()));
+        Self { client, kernel, files, waiting, poller: Arc::default() }
     }
 
     fn run_session(&self, session: Session<Adapter>, device: u64) -> JoinHandle<io::Result<()>> {
@@ -175,6 +176,11 @@ impl Layers {
         listener: Option<TcpListener>,
         termination: impl Future<Output = ()>,
     ) -> io::Result<()> {
+        let unmount = async {
+            let result = requests.await?;
+            // A closed file can still have a buffer, because an exiting process does not wait for an outage.
+            self.client.commit_buffers().await.map_err(io::Error::other).and(result)
+        };
         let stop = async {
             if !saved.is_terminated {
                 termination.await;
@@ -191,10 +197,10 @@ impl Layers {
             }
             self.waiting.stop_when_idle().await;
             self.kernel.saved.remove_values(StateKey::Session..=StateKey::Session);
-            Ok(())
+            self.client.commit_buffers().await.map_err(io::Error::other)
         };
         let result = tokio::select! {
-            result = requests => result?,
+            result = unmount => result,
             result = stop => result,
             () = serve_metrics(&self.waiting.dispatcher, self.kernel.options.metrics_address, listener) => Ok(()),
             () = self.files.held_files.renew_holds() => Ok(()),

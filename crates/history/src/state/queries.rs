@@ -117,6 +117,7 @@ impl LogState {
             committed_unix_ms: info.committed_unix_ms,
             tags: file.tags.list_names(version),
             selected_unix_ms: request.tag.as_ref().map(|tag| file.tags.get_selection_unix_ms(tag)),
+            hole_bytes: file.count_hole_bytes(info.size),
         });
         Ok(summaries.collect())
     }

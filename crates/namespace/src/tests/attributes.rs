@@ -86,3 +86,18 @@ fn privileges_are_cleared_as_in_linux() {
         assert_eq!(fixture.get_inode(path).mode, expected);
     }
 }
+
+#[test]
+fn a_change_fails_unless_the_inode_has_the_expected_owner() {
+    let mut fixture = Fixture::new();
+    fixture.create_file("/model");
+    let owner = Some(piecelog_proto::namespace::Owner { user_id: 1, group_id: 2 });
+    let changes = AttributeChanges { owner, ..Default::default() };
+    fixture.set_precondition("/model", ExpectedEntry::Owner(None));
+    let location = parse_path("/model");
+    fixture.apply_change(NamespaceChange::SetAttributes { location, changes }).unwrap();
+    assert_eq!(fixture.apply_change(build_set_mode("/model", 0o777)), Err(ErrorKind::Conflict));
+    assert_eq!(fixture.get_inode("/model").mode, 0o644);
+    fixture.set_precondition("/model", ExpectedEntry::Owner(owner));
+    fixture.apply_change(build_set_mode("/model", 0o777)).unwrap();
+}

@@ -229,4 +229,6 @@ pub enum ExpectedEntry {
     AnyFile,
     /// Any other kind gives `NotADirectory`, and no entry `NotFound`.
     AnyDirectory,
+    /// Another value of [`Inode::owner`] gives `Conflict`. It needs format version 5.
+    Owner(Option<Owner>),
 }

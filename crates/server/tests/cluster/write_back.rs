@@ -129,19 +129,81 @@ fn a_fencing_restore_follows_the_buffer_and_stops_its_writer() {
 }
 
 #[test]
+fn a_pause_of_under_four_seconds_loses_no_buffer() {
+    // The pauses begin at all phases of a renewal.
+    for delay_ms in (0..500).step_by(70) {
+        run_cluster(3, async |cluster, other| {
+            let (client, machine) = connect_machine(cluster, "writer").await;
+            let writer = Writer::start(&client).await;
+            let other = other.attach_file(writer.file.key(), 0);
+            sleep(Duration::from_millis(delay_ms)).await;
+            writer.append_text("c").await.unwrap();
+            machine.pause_process();
+            let resume = async {
+                sleep(Duration::from_millis(3990)).await;
+                machine.resume_process();
+            };
+            assert_eq!(futures::join!(read_text(&other), resume).0.unwrap(), "abc");
+        });
+    }
+}
+
+#[test]
 fn a_write_under_a_revoked_lock_is_not_committed_after_the_unlock() {
     run_cluster(3, async |cluster, other| {
         let (client, machine) = connect_machine(cluster, "writer").await;
         let holder = create_holder(&client.create("/lock", false).await.unwrap()).await;
+        let mut writer = Writer::start(&client).await;
         block_links(cluster, &machine, true, true);
+        writer.file = writer.file.require_locks([holder.clone()].into_iter().collect());
+        // It waits in the buffer behind the commit of "b".
+        writer.append_text("c").await.unwrap();
         let _successor = lock_file(&other.open("/lock").await.unwrap()).await;
         block_links(cluster, &machine, true, false);
-        let mut writer = Writer::start(&client).await;
-        writer.file = writer.file.require_locks([holder.clone()].into_iter().collect());
-        writer.append_text("c").await.unwrap();
         holder.release_range(RANGE).await;
         assert_eq!(writer.buffered.commit_writes().await.unwrap_err().kind, ErrorKind::Fenced);
         assert_eq!(read_text(&writer.file).await.unwrap(), "ab");
+    });
+}
+
+#[test]
+fn a_write_under_a_revoked_lock_fails_and_spares_the_buffer() {
+    run_cluster(3, async |cluster, other| {
+        let (client, machine) = connect_machine(cluster, "writer").await;
+        let locks = lock_file(&client.create("/lock", false).await.unwrap()).await;
+        block_links(cluster, &machine, true, true);
+        let _successor = lock_file(&other.open("/lock").await.unwrap()).await;
+        block_links(cluster, &machine, true, false);
+        let writer = Writer::start(&client).await;
+        let file = writer.file.require_locks(locks);
+        let revoked = Writer { buffered: BufferedFile::new(&file, |_| {}), file };
+        assert_eq!(revoked.append_text("x").await.unwrap_err().kind, ErrorKind::Fenced);
+        writer.append_text("c").await.unwrap();
+        writer.buffered.commit_writes().await.unwrap();
+        assert_eq!(read_text(&writer.file).await.unwrap(), "abc");
+    });
+}
+
+#[test]
+fn a_lock_that_is_revoked_during_a_commit_loses_no_write_without_it() {
+    run_cluster(3, async |cluster, other| {
+        let (client, machine) = connect_machine(cluster, "writer").await;
+        let locks = lock_file(&client.create("/lock", false).await.unwrap()).await;
+        let writer = Writer::start(&client).await;
+        writer.buffered.commit_writes().await.unwrap();
+        let file = writer.file.require_locks(locks);
+        let holder = Writer { buffered: BufferedFile::new(&file, |_| {}), file };
+        block_links(cluster, &machine, true, true);
+        holder.append_text("x").await.unwrap();
+        let revoke_lock = async {
+            let successor = lock_file(&other.open("/lock").await.unwrap()).await;
+            block_links(cluster, &machine, true, false);
+            successor
+        };
+        futures::join!(writer.append_text("c"), revoke_lock).0.unwrap();
+        writer.buffered.commit_writes().await.unwrap();
+        assert_eq!(holder.buffered.commit_writes().await.unwrap_err().kind, ErrorKind::Fenced);
+        assert_eq!(read_text(&writer.file).await.unwrap(), "abc");
     });
 }
 

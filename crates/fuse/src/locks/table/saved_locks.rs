@@ -77,7 +77,8 @@ impl LockTable {
         let number = self.next_number.fetch_add(1, Relaxed);
         let observer = SavedRecords { state: self.saved.clone(), number }.into_observer();
         let holder = LockHolder::with_observer(file, request.kind, observer);
-        Entry { holder, request, has_latest_descriptor: false, job: None, number }
+        let closes = Default::default();
+        Entry { holder, request, has_latest_descriptor: false, job: None, number, closes }
     }
 
     pub(super) fn save_entry(&self, file: FileKey, entry: &Entry) {
@@ -104,7 +105,8 @@ impl LockTable {
             }
             let holder = LockHolder::from_saved(client, holder, records.into_observer());
             holders.push(holder.clone());
-            let entry = Entry { holder, request, has_latest_descriptor, job, number };
+            let closes = Default::default();
+            let entry = Entry { holder, request, has_latest_descriptor, job, number, closes };
             self.entries.lock().entry(file).or_default().push(entry);
         }
         holders

@@ -1,0 +1,13 @@
+# Selected versions have wrong attributes, and a missing one is created
+
+**Found by** independent tests of the mount, and a review of the manual's caveats.
+
+| Symptom | Cause | Fix | Test |
+|---|---|---|---|
+| `cp` stored the holes of `grid@step-1` and `run@step-1/grid` as zeros | `st_blocks` counted the whole size | `VersionSummary` has the bound of the index, which covers all retained versions | `test_blocks_of_a_selected_version_omit_its_holes` |
+| `cp -a` of two directory tags linked their files, and gave them the mode of the first | `st_ino` depended only on the file and its version | It also depends on the tree | `test_copies_of_two_tags_share_no_file` |
+| Fortran's `OPEN` of a missing tag created an empty file, which then hid the tag | Its default is `O_RDWR` with `O_CREAT` | Beside a file `NAME`, an open of `NAME@SELECTOR` that would read existing content creates nothing | `test_default_open_of_fortran_does_not_create_a_missing_tag` |
+
+Refusing every such name was rejected, because archives contain names such as `icon` and `icon@2x`.
+
+**Cost.** A lookup below a directory tag sends one request to the log group, if its file has at least 1 MiB. Two tags no longer share the cached pages of an unchanged file.
