@@ -11,6 +11,7 @@ pub(crate) mod compat_calls;
 pub(crate) mod helper_threads;
 pub(crate) mod job;
 pub(crate) mod memory;
+pub(crate) mod mount_tables;
 pub(crate) mod process_files;
 pub(crate) mod short_counts;
 pub(crate) mod stop;

@@ -27,6 +27,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(1);
 const COMPUTATION_TICK_COUNT: u64 = 3;
 const READ_CALLS: [libc::c_long; 5] =
     [libc::SYS_read, libc::SYS_pread64, libc::SYS_readv, libc::SYS_preadv, libc::SYS_preadv2];
+const MOUNT_CALLS: [libc::c_long; 2] = [libc::SYS_mount, libc::SYS_move_mount];
 // From `linux/aio_abi.h`.
 const IOCB_CMD_PREAD: u16 = 0;
 const IOCB_CMD_PWRITE: u16 = 1;
@@ -264,6 +265,25 @@ pub(crate) async fn is_renaming(thread_id: u32) -> bool {
         libc::SYS_renameat2,
     ];
     read_arguments(thread_id).await.is_ok_and(|(number, _)| RENAME_CALLS.contains(&number))
+}
+
+/// Returns whether `thread_id` is known to be attaching a mount.
+pub(crate) async fn is_mounting(thread_id: u32) -> bool {
+    read_arguments(thread_id).await.is_ok_and(|(number, _)| MOUNT_CALLS.contains(&number))
+}
+
+/// Like [`is_mounting`], or to be opening with `O_PATH`, as container runtimes do with a mount point.
+pub(crate) async fn may_resolve_mount_point(thread_id: u32) -> bool {
+    let flags = match read_arguments(thread_id).await {
+        #[cfg(target_arch = "x86_64")]
+        Ok((libc::SYS_open, [_, flags, ..])) => flags,
+        Ok((libc::SYS_openat, [_, _, flags, ..])) => flags,
+        Ok((libc::SYS_openat2, [_, _, address, ..])) => {
+            read_words(thread_id, address, 1).await.map_or(0, |words| words[0])
+        }
+        result => return result.is_ok_and(|(number, _)| MOUNT_CALLS.contains(&number)),
+    };
+    flags & libc::O_PATH as u64 != 0
 }
 
 /// Returns whether `thread_id` is known to request a lock for an open file description.

@@ -54,6 +54,7 @@ impl Dispatcher {
         let open = result?;
         self.kernel.nodes.lock().get_node(number)?.record_open(node);
         self.files.track_open(number, open.handle, flags).await?;
+        self.kernel.nodes.lock().save_candidate(number);
         drop(guard);
         self.locks.advance_if_locked(open.handle).await?;
         Ok(open)

@@ -2,6 +2,7 @@
 
 pub(crate) mod attribute_lookups;
 pub(crate) mod attributes;
+pub(crate) mod covered_files;
 pub(crate) mod event_marks;
 pub(crate) mod guard_descriptors;
 pub(crate) mod inode_numbers;

@@ -5,15 +5,15 @@
 //! alive, so it exists only while files are open or have marks.
 
 use std::ffi::OsStr;
-use std::fs;
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 
-use rustix::fs::{CWD, major, minor};
+use rustix::fs::CWD;
 use rustix::mount::{OpenTreeFlags, open_tree};
 
 use crate::caller::cached_status::find_device;
+use crate::caller::mount_tables::list_mounts;
 
 /// The name is not UTF-8, so no file has it.
 const RESERVED_NAME: &[u8] = b"\xff";
@@ -56,24 +56,8 @@ impl MountRoot {
 pub(crate) fn find_mount_directory(directory: &Path, device: u64) -> Option<PathBuf> {
     let has_mount = |path: &PathBuf| find_device(CWD, path).is_ok_and(|other| other == device);
     Some(directory.to_owned()).filter(has_mount).or_else(|| {
-        let table = fs::read("/proc/self/mountinfo").ok()?;
-        let device_name = format!("{}:{}", major(device), minor(device));
-        let parse_directory = |line: &[u8]| match Vec::from_iter(line.split(|&byte| byte == b' '))[..] {
-            [_, _, name, b"/", path, ..] if name == device_name.as_bytes() => unescape_path(path),
-            _ => None,
-        };
-        table.split(|&byte| byte == b'\n').filter_map(parse_directory).find(has_mount)
+        let mounts = list_mounts(Path::new("/proc/self")).into_iter();
+        let mounts = mounts.filter(|mount| mount.device == device && mount.root == Path::new("/"));
+        mounts.map(|mount| mount.mount_point).find(has_mount)
     })
-}
-
-/// In `mountinfo`, each backslash precedes the three octal digits of one byte.
-fn unescape_path(text: &[u8]) -> Option<PathBuf> {
-    let mut parts = text.split(|&byte| byte == b'\\');
-    let mut path = parts.next()?.to_vec();
-    for part in parts {
-        let (digits, suffix) = part.split_at_checked(3)?;
-        path.push(u8::from_str_radix(str::from_utf8(digits).ok()?, 8).ok()?);
-        path.extend(suffix);
-    }
-    Some(OsStr::from_bytes(&path).into())
 }

@@ -5,8 +5,11 @@
 //! share a page, and writers never wait for each other. `inode_numbers` assigns `st_ino`.
 //!
 //! The exception is a name with a fixed version, whose readers share one node and so one page cache.
+//! A mount point also keeps its node: see `covered_files`.
 
 use std::any::Any;
+use std::collections::BTreeMap;
+use std::path::PathBuf;
 use std::sync::{Arc, Weak};
 
 use fuser::{Errno, INodeNo};
@@ -157,8 +160,11 @@ pub(crate) struct NodeTable {
     /// The node of each inode that is no file. The kernel allows only one per directory, and connects
     /// the users of a FIFO or a socket through their node.
     shared_nodes: FxHashMap<InodeId, INodeNo>,
+    /// The file nodes that may be mount points, by inode and number, with the thread of their lookup.
+    candidates: BTreeMap<(InodeId, INodeNo), u32>,
     last_number: u64,
-    /// Has the shared nodes, which a process can use without a lookup, such as its working directory.
+    /// Has the shared nodes, which a process can use without a lookup, such as its working directory,
+    /// and the candidates.
     saved: Arc<SavedState>,
 }
 
@@ -167,6 +173,7 @@ impl NodeTable {
         let mut table = Self {
             nodes: FxHashMap::default(),
             shared_nodes: FxHashMap::default(),
+            candidates: BTreeMap::new(),
             last_number: 0,
             saved,
         };
@@ -176,7 +183,11 @@ impl NodeTable {
         table.last_number += table.saved.get_counter_start();
         for key in table.saved.list_keys(..) {
             if let StateKey::Directory { number } = key {
-                let node = table.saved.find_value(key).expect("the key is listed");
+                let mut node: Node = table.saved.find_value(key).expect("the key is listed");
+                if node.entry.get_file().is_some() {
+                    node.has_marks = node.is_pinned.is_some();
+                    table.candidates.insert((node.entry.id, INodeNo(number)), 0);
+                }
                 table.restore_node(INodeNo(number), node);
             }
         }
@@ -243,13 +254,67 @@ impl NodeTable {
         let Some((node, lookup_count)) = self.nodes.get_mut(&number) else { return };
         *lookup_count -= count;
         if *lookup_count == 0 {
+            let id = node.entry.id;
             if node.entry.get_file().is_none() {
-                self.shared_nodes.remove(&node.entry.id);
-                let key = StateKey::Directory { number: number.0 };
-                self.saved.remove_values(key..=key);
+                self.shared_nodes.remove(&id);
+                self.remove_saved_node(number);
             }
+            self.remove_candidate(id, number);
             self.nodes.remove(&number);
         }
+    }
+
+    fn remove_saved_node(&self, number: INodeNo) {
+        let key = StateKey::Directory { number: number.0 };
+        self.saved.remove_values(key..=key);
+    }
+
+    /// Records that `thread_id` may mount another file on the node `number`.
+    pub(crate) fn add_candidate(&mut self, number: INodeNo, thread_id: u32) -> Result<()> {
+        let id = self.get_node(number)?.entry.id;
+        self.candidates.insert((id, number), thread_id);
+        self.save_candidate(number);
+        Ok(())
+    }
+
+    /// Must follow each open of the node `number`.
+    pub(crate) fn save_candidate(&self, number: INodeNo) {
+        if let Some((node, _)) = self.nodes.get(&number)
+            && self.candidates.contains_key(&(node.entry.id, number))
+        {
+            self.saved.save_value(StateKey::Directory { number: number.0 }, node);
+        }
+    }
+
+    pub(crate) fn remove_candidate(&mut self, id: InodeId, number: INodeNo) {
+        if self.candidates.remove(&(id, number)).is_some() {
+            self.remove_saved_node(number);
+        }
+    }
+
+    /// Returns the number and the thread of each candidate with the inode and the name of `node`, oldest first.
+    pub(crate) fn list_candidates(&self, node: &Node) -> Vec<(INodeNo, u32)> {
+        let [first, last] = [0, u64::MAX].map(|number| (node.entry.id, INodeNo(number)));
+        (self.candidates.range(first..=last))
+            .map(|(&(_, number), &thread_id)| (number, thread_id))
+            .filter(|(number, _)| self.nodes[number].0.key == node.key)
+            .collect()
+    }
+
+    /// Returns the path from the root of the mount by which the kernel knows `key`.
+    pub(crate) fn build_path<'a>(&'a self, mut key: &'a EntryKey) -> Option<PathBuf> {
+        let mut names = Vec::new();
+        // The renames of other machines can leave a cycle among the keys.
+        while names.len() < self.shared_nodes.len() {
+            names.push(&*key.name);
+            match self.shared_nodes.get(&key.directory)? {
+                &INodeNo::ROOT => {
+                    return Some(["/"].into_iter().chain(names.into_iter().rev()).collect());
+                }
+                number => key = &self.nodes.get(number)?.0.key,
+            }
+        }
+        None
     }
 
     /// Returns the inode of the newest node that the kernel knows by `key`.

@@ -14,6 +14,7 @@ use piecelog_proto::namespace::{
     Precondition,
 };
 
+use crate::caller::system_call::may_resolve_mount_point;
 use crate::error::{Result, convert_error, convert_namespace_error};
 use crate::kernel_cache::attributes::{VersionStatus, build_attributes, get_default_owner};
 use crate::kernel_cache::nodes::Node;
@@ -66,20 +67,34 @@ impl Namespace {
             node => node?,
         };
         loop {
+            let is_plain_file = node.entry.get_file().is_some() && node.selector.is_none();
             let is_held = self.hold_if_retried(&node).await?;
-            if !is_held && node.selector.is_none() {
+            if is_plain_file
+                && let Some(entry) = self.kernel.find_covered_entry(thread_id, &node).await?
+            {
+                return Ok(entry);
+            }
+            let status = if !is_held && node.selector.is_none() {
                 // The kernel fetches the attributes again before it uses the size.
                 self.directory_lookups.record_lookup(thread_id, &node).await?;
-                return Ok(self.register_node(node, None).1);
-            }
-            match self.files.fetch_status(&node).await {
+                Ok(None)
+            } else {
+                self.files.fetch_status(&node).await.map(Some)
+            };
+            match status {
                 // A rename may have replaced the file since the path was resolved.
                 Err(Errno::ENOENT | Errno::EINVAL) => {}
                 status => {
                     let status = status?;
-                    node.needs_version_number =
-                        self.files.has_open_of_moved_tag(thread_id, &node, status.version);
-                    return Ok(self.register_node(node, Some(status)).1);
+                    node.needs_version_number = status.is_some_and(|status| {
+                        self.files.has_open_of_moved_tag(thread_id, &node, status.version)
+                    });
+                    let is_candidate = is_plain_file && may_resolve_mount_point(thread_id).await;
+                    let (number, entry) = self.register_node(node, status);
+                    if is_candidate {
+                        self.kernel.nodes.lock().add_candidate(number, thread_id)?;
+                    }
+                    return Ok(entry);
                 }
             }
             let previous_kind = node.entry.kind;
