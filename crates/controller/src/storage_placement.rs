@@ -105,6 +105,9 @@ pub fn plan_storage_commands(
     if plan.commands.is_empty() {
         Balancer::new(&map, &domains, &mut plan).replace_blocked_members();
     }
+    if plan.commands.is_empty() && !plan.space.is_settling() {
+        Balancer::new(&map, &domains, &mut plan).balance_indirectly();
+    }
     pressure_commands.into_iter().flatten().chain(plan.commands.into_values()).collect()
 }
 

@@ -25,8 +25,9 @@ const MAX_PREVIOUS_EPOCH_COUNT: usize = 8;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Purpose {
-    /// The utilizations of the source and the target must approach each other.
-    Balance,
+    /// The utilizations of the source and the target must approach each other. Without a `target`, any
+    /// node that is more than [`TOLERANCE`] emptier may be one.
+    Balance { target: Option<NodeId> },
     /// The source has no space for pieces that it lacks, so any node with space is better.
     Redundancy,
 }
@@ -68,10 +69,53 @@ impl<'a, 'b> Balancer<'a, 'b> {
     pub fn balance_nodes(&mut self) {
         while let Some(Rank { node, .. }) = self.ranking.last().copied() {
             let groups = self.memberships.get(&node).cloned().unwrap_or_default();
-            if !self.move_or_split(node, &groups, Purpose::Balance) {
+            if !self.move_or_split(node, &groups, Purpose::Balance { target: None }) {
                 self.ranking.pop_last();
             }
         }
+    }
+
+    /// Passes data from the fullest node to the emptiest through a third one. That is needed if the
+    /// emptiest is in all groups of the fullest, while every other node is within [`TOLERANCE`] of both.
+    /// One of the two steps spans at least half of the difference, and a later plan takes the other.
+    pub fn balance_indirectly(&mut self) {
+        let Some((emptiest, fullest)) = self.ranking.first().zip(self.ranking.last()) else {
+            return;
+        };
+        let (emptiest, fullest) = (emptiest.node, fullest.node);
+        let compute_difference = |(source, target): (NodeId, NodeId)| {
+            let nodes = &self.plan.space.nodes;
+            nodes[&source].get_utilization() - nodes[&target].get_utilization()
+        };
+        if compute_difference((fullest, emptiest)) <= TOLERANCE {
+            return;
+        }
+        let chains = self.ranking.iter().map(|rank| [(fullest, rank.node), (rank.node, emptiest)]);
+        let steps = chains
+            .filter(|steps| {
+                steps.iter().all(|&(source, target)| self.may_move_data(source, target))
+            })
+            .flatten()
+            .filter(|&step| compute_difference(step) > TOLERANCE / 2.0);
+        for (source, target) in Vec::from_iter(steps) {
+            let groups = self.memberships[&source].clone();
+            self.move_or_split(source, &groups, Purpose::Balance { target: Some(target) });
+            if !self.plan.commands.is_empty() {
+                return;
+            }
+        }
+    }
+
+    /// Returns whether `target` may take a slot of `source` that is not negligible.
+    fn may_move_data(&self, source: NodeId, target: NodeId) -> bool {
+        let space = &self.plan.space;
+        let min_bytes = compute_min_bytes(space.nodes[&source], space.nodes[&target]);
+        self.memberships.get(&source).into_iter().flatten().any(|&id| {
+            let (group, purpose) =
+                (&self.map.storage_groups[&id], Purpose::Balance { target: Some(target) });
+            space.get_steady_bytes(id, source) >= min_bytes
+                && !self.list_targets(group, source, purpose).is_empty()
+        })
     }
 
     /// Replaces the members that lack pieces for lack of space, and that are not about to gain any.
@@ -161,7 +205,7 @@ impl<'a, 'b> Balancer<'a, 'b> {
             let (group, current_bytes) =
                 (&self.map.storage_groups[&id], space.get_member_bytes(id, source));
             let slot_bytes = match purpose {
-                Purpose::Balance => space.get_steady_bytes(id, source),
+                Purpose::Balance { .. } => space.get_steady_bytes(id, source),
                 // A blocked member lacks pieces even if no other member stores more.
                 Purpose::Redundancy => {
                     current_bytes.max(source_space.get_available_bytes(id) + 1.0)
@@ -169,10 +213,9 @@ impl<'a, 'b> Balancer<'a, 'b> {
             };
             for target in self.list_targets(group, source, purpose) {
                 let target_space = space.nodes[&target];
-                let min_bytes =
-                    NEGLIGIBLE_SHARE * source_space.capacity_bytes.min(target_space.capacity_bytes);
+                let min_bytes = compute_min_bytes(source_space, target_space);
                 let max_bytes = match purpose {
-                    Purpose::Balance => {
+                    Purpose::Balance { .. } => {
                         let max_bytes = self.compute_max_bytes(source_space, target_space);
                         let moved_bytes =
                             if slot_bytes <= max_bytes { current_bytes } else { max_bytes };
@@ -213,17 +256,20 @@ impl<'a, 'b> Balancer<'a, 'b> {
     /// Returns the emptiest nodes that may replace `source`, or none unless all members are healthy.
     fn list_targets(&self, group: &StorageGroup, source: NodeId, purpose: Purpose) -> Vec<NodeId> {
         let nodes = &self.plan.space.nodes;
-        if group.previous.len() >= MAX_PREVIOUS_EPOCH_COUNT && purpose == Purpose::Balance
+        if group.previous.len() >= MAX_PREVIOUS_EPOCH_COUNT && purpose != Purpose::Redundancy
             || !group.current.members.iter().all(|member| nodes.contains_key(member))
         {
             return Vec::new();
         }
-        let source_utilization = nodes[&source].get_utilization();
+        let may_replace = self.create_target_filter(group, source);
         let max_utilization = match purpose {
-            Purpose::Balance => source_utilization - TOLERANCE,
+            Purpose::Balance { target: Some(target) } => {
+                let is_eligible = may_replace(target, self.domains.get_location(target));
+                return Vec::from_iter(is_eligible.then_some(target));
+            }
+            Purpose::Balance { target: None } => nodes[&source].get_utilization() - TOLERANCE,
             Purpose::Redundancy => 1.0,
         };
-        let may_replace = self.create_target_filter(group, source);
         (self.ranking.iter())
             .take_while(|rank| f64::from_bits(rank.utilization_bits) < max_utilization)
             .filter(|rank| may_replace(rank.node, rank.location))
@@ -278,4 +324,9 @@ impl<'a, 'b> Balancer<'a, 'b> {
         let utilization_bits = self.plan.space.nodes[&node].get_utilization().to_bits();
         Rank { utilization_bits, node, location: self.domains.get_location(node) }
     }
+}
+
+/// Returns the size below which a slot is irrelevant to the balance of two nodes.
+fn compute_min_bytes(source: NodeSpace, target: NodeSpace) -> f64 {
+    NEGLIGIBLE_SHARE * source.capacity_bytes.min(target.capacity_bytes)
 }

@@ -29,6 +29,8 @@ struct Model {
     /// The space of each store that is neither free nor taken by pieces.
     overhead_bytes: BTreeMap<NodeId, u64>,
     moved_bytes: f64,
+    /// Makes the halves of a split differ, as those of a hash do.
+    split_rng: Option<SmallRng>,
 }
 
 impl Model {
@@ -95,7 +97,10 @@ impl Model {
                     }
                     StorageCommand::SplitGroup { storage_group, halves, .. } => {
                         let byte_count = self.slot_bytes.remove(&storage_group).unwrap();
-                        self.slot_bytes.extend(halves.map(|half| (half, byte_count / 2.0)));
+                        let rng = self.split_rng.as_mut();
+                        let share = rng.map_or(0.5, |rng| rng.random_range(0.42..0.58));
+                        let sizes = [share, 1.0 - share].map(|share| share * byte_count);
+                        self.slot_bytes.extend(halves.into_iter().zip(sizes));
                     }
                     _ => {}
                 }
@@ -305,6 +310,40 @@ fn added_nodes_relieve_a_full_cluster() {
             }
         }
     }
+}
+
+/// Adds random nodes, in random batches, to a full cluster. Describes a spread that remains although no
+/// node is so large that it would need two slots of a group.
+fn run_random_growth(seed: u64) -> Option<String> {
+    let mut rng = SmallRng::seed_from_u64(seed);
+    let (redundancy, client_count) = (SCHEMES[seed as usize % 2], rng.random_range(1..=8));
+    let [old_count, added_count] = match seed % 4 {
+        0 | 1 => [3, 3],
+        _ => [rng.random_range(3..=9), rng.random_range(1..=6)],
+    };
+    let mut disk_counts = vec![rng.random_range(1..=3); old_count];
+    disk_counts.extend((0..added_count).map(|_| rng.random_range(1..=4)));
+    let mut model = Model::new(redundancy, 100, &disk_counts[..old_count]);
+    model.split_rng = Some(SmallRng::seed_from_u64(seed));
+    for _ in 0..9 {
+        model.write_data(0.1, 0..client_count);
+        model.apply_plans();
+    }
+    for batch in disk_counts[old_count..].chunk_by(|_, _| rng.random()) {
+        model.add_nodes(batch);
+    }
+    let schemes = model.slot_bytes.keys().map(|id| model.map.storage_groups[id].scheme);
+    let member_count = schemes.map(|scheme| scheme.member_count()).max()? as u32;
+    let is_feasible = disk_counts.iter().max()? * member_count <= disk_counts.iter().sum();
+    let spread = model.compute_spread(|_| true);
+    (is_feasible && spread > MAX_SPREAD)
+        .then(|| format!("seed {seed}, {redundancy}, {disk_counts:?}: spread {spread:.3}"))
+}
+
+#[test]
+fn random_nodes_relieve_a_full_cluster() {
+    let problems = Vec::from_iter((0..4000).filter_map(run_random_growth));
+    assert!(problems.is_empty(), "{} layouts stay unbalanced: {problems:#?}", problems.len());
 }
 
 #[test]
