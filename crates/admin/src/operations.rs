@@ -11,7 +11,7 @@ use piecelog_proto::access::TokenScope;
 use piecelog_proto::cluster::{ClusterMap, ClusterSettings, Endpoint};
 use piecelog_proto::membership::{
     AdminChange, AdminRevision, ApplyAdminChange, ChangeNode, CreateToken, ListTokens, NodeChange,
-    TokenInfo,
+    RevokeToken, SetClusterSettings, TokenInfo,
 };
 use piecelog_proto::storage::DeclareDisksLost;
 use piecelog_proto::{GroupId, NodeId, Request, Role, RpcError, format_error, require};
@@ -138,7 +138,7 @@ pub async fn update_settings(
     let create_change = async || {
         settings = fetch_settings(client).await?;
         update(&mut settings);
-        Ok(AdminChange::Settings(settings))
+        Ok(AdminChange::Settings(SetClusterSettings { settings }))
     };
     apply_admin_change(client, create_change).await?;
     Ok(settings)
@@ -172,7 +172,7 @@ pub async fn list_tokens(client: &Client) -> Result<Vec<TokenInfo>> {
 }
 
 pub async fn revoke_token(client: &Client, name: String) -> Result<()> {
-    let change = AdminChange::Revocation { name };
+    let change = AdminChange::Revocation(RevokeToken { name });
     apply_admin_change(client, async || Ok(change.clone())).await
 }
 

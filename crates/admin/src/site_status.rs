@@ -159,7 +159,7 @@ fn describe_loss(map: &ClusterMap, site: &str, is_up: impl Fn(NodeId) -> bool) -
             "make the data of {unreadable_count} of {group_count} storage groups unreadable"
         ));
     }
-    if has_storage && !map.requires_site_redundancy {
+    if has_storage && !map.protects_uploads_from_site_loss() {
         consequences.push("lose new writes".to_owned());
     }
     (!consequences.is_empty())

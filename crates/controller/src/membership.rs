@@ -249,7 +249,7 @@ impl Membership {
             let is_site_changed = map.nodes.get(&node).is_some_and(|known| known.site != info.site);
             map.nodes.insert(node, NodeInfo { state, ..info });
             // A client with an older map would take the node's groups to span the same sites as before.
-            if is_site_changed {
+            if is_site_changed && map.format_version >= 5 {
                 apply_storage_commands(map, &[StorageCommand::Rejoin { node }]);
             }
         });

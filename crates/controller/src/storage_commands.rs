@@ -27,7 +27,8 @@ pub fn apply_storage_commands(map: &mut ClusterMap, commands: &[StorageCommand])
 /// Updates [`ClusterMap::requires_site_redundancy`] as part of the change that begins `new_epoch`. Each
 /// group that then accepts no uploads begins that epoch, so that it refuses clients with an older map.
 pub(crate) fn update_site_requirement(map: &mut ClusterMap, new_epoch: Epoch) {
-    let is_required = map.list_storage_sites().len() > 1
+    let is_required = map.format_version >= 5
+        && map.list_storage_sites().len() > 1
         && (map.requires_site_redundancy || map.has_replicated_group_across_sites());
     if is_required == map.requires_site_redundancy {
         return;

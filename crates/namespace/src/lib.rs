@@ -103,7 +103,7 @@ pub enum NamespaceCommand {
     ExpireHolder {
         holder: u64,
         /// The state in which the leader has found the holder silent. In any other, the command has no
-        /// effect. Formats 1 to 3 have `None`.
+        /// effect from feature level 5.
         #[serde(default)]
         silent_state: Option<HolderState>,
     },
@@ -373,6 +373,7 @@ impl Namespace {
                 self.delete_files(released_files);
             }
             NamespaceCommand::ExpireHolder { holder, silent_state } => {
+                let silent_state = silent_state.filter(|_| feature_level >= 5);
                 if silent_state.is_none() || silent_state == self.holds.find_state(holder) {
                     let released_files = self.holds.remove_holder(holder);
                     self.delete_files(released_files);

@@ -28,7 +28,7 @@ impl Fixture {
         Self {
             namespace: Namespace::new(8, 0),
             map: create_map(3, 3),
-            feature_level: 4,
+            feature_level: piecelog_proto::FORMAT_VERSION,
             last_request_id: 0,
             options: ChangeOptions::default(),
         }

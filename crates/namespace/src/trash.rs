@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use imbl::{OrdMap, OrdSet};
 use piecelog_proto::digest::SetDigest;
-use piecelog_proto::namespace::{EntryKey, Inode, Location};
+use piecelog_proto::namespace::{EntryKey, Inode, Location, Owner};
 use piecelog_proto::path::{find_lock_file_name, is_temporary_name};
 use piecelog_proto::trash::{
     ListTrash, MAX_TRASH_PAGE_LENGTH, Removal, TrashEntry, TrashHistory, TrashPage, TrashPolicy,
@@ -45,7 +45,10 @@ pub struct Trash {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct RemovedFile {
     path: Arc<str>,
+    /// The mode and the owner of each directory on `path`, from the innermost.
+    parents: Vec<(u16, Option<Owner>)>,
     /// Whether a rename has put another file at `path`.
+    #[serde(default)]
     is_replaced: bool,
     revision: u64,
     unix_ms: u64,
@@ -184,11 +187,18 @@ impl Namespace {
         }
         policy.all_files |= context.trashes_untagged_file;
         let path = self.tree.build_path(entry);
-        let is_staged = path.split('/').any(|name| find_lock_file_name(name).is_some());
+        let is_current = context.feature_level >= 5;
+        let is_staged =
+            is_current && path.split('/').any(|name| find_lock_file_name(name).is_some());
+        let parents = self
+            .tree
+            .describe_parents(entry)
+            .map(|parent| (if is_current { parent.get_mode() } else { parent.mode }, parent.owner));
         policy.all_files &= !is_temporary_name(&entry.name) && !is_staged;
         let record = RemovedFile {
             path: path.into(),
-            is_replaced: self.tree.find_child(entry).is_some(),
+            parents: parents.collect(),
+            is_replaced: is_current && self.tree.find_child(entry).is_some(),
             revision: context.revision,
             unix_ms: context.unix_ms,
             policy,

@@ -14,10 +14,12 @@ use crate::{GroupId, NodeId, Role, define_methods};
 define_methods! {
     100, Reader: GetMapUpdate => Option<MapUpdate>;
     110, Admin: ChangeNode => ();
+    111, Admin: SetClusterSettings => ();
     112, Admin: RecoverGroups => RecoveredGroups;
     115, Admin: ApplyAdminChange => Result<(), AdminRevision>;
     120, Admin: CreateToken => String;
     121, Admin: ListTokens => Vec<TokenInfo>;
+    122, Admin: RevokeToken => ();
 }
 
 /// Returns the changes from `known_version` to the recipient's map, if that is newer.
@@ -67,6 +69,11 @@ pub struct RecoveredGroups {
     pub admin_token: Option<String>,
 }
 
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SetClusterSettings {
+    pub settings: ClusterSettings,
+}
+
 /// Applies `change` if the root leader has `revision`, and otherwise returns the leader's revision.
 /// An attempt that is delayed in the network can therefore not undo a later change.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -85,11 +92,8 @@ pub struct AdminRevision {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum AdminChange {
     Node(ChangeNode),
-    Settings(ClusterSettings),
-    /// Makes every node refuse the tokens called `name`, also on open connections.
-    Revocation {
-        name: String,
-    },
+    Settings(SetClusterSettings),
+    Revocation(RevokeToken),
 }
 
 /// Enables `format_version`, unless the cluster has it. Only entries before format 4 contain it.
@@ -117,6 +121,12 @@ pub struct CreateToken {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ListTokens {}
+
+/// Makes every node refuse the tokens called `name`, also on open connections.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RevokeToken {
+    pub name: String,
+}
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TokenInfo {

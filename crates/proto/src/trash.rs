@@ -58,6 +58,7 @@ pub struct TrashPage {
     pub entries: Vec<TrashEntry>,
     pub next_start: Option<(String, FileKey)>,
     /// Whether the page omits files because the token's user may not search a directory at or below the path.
+    #[serde(default)]
     pub has_hidden_files: bool,
 }
 
@@ -89,6 +90,8 @@ pub struct TrashHistory {
     pub revision: u64,
     pub keeps_untagged: bool,
     /// Whether a rename has replaced the file, which then stays usable through its handles.
+    /// Below feature level 5, it is never set.
+    #[serde(default)]
     pub is_replaced: bool,
 }
 

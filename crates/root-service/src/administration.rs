@@ -12,9 +12,9 @@ use piecelog_proto::control::{
 use piecelog_proto::file_listing::ListFiles;
 use piecelog_proto::membership::{
     AdminChange, AdminRevision, ApplyAdminChange, ChangeNode, CreateToken, ListTokens, NodeChange,
-    TokenInfo,
+    RevokeToken, SetClusterSettings, TokenInfo,
 };
-use piecelog_proto::{RpcError, format_error};
+use piecelog_proto::{Request, RpcError, format_error};
 use piecelog_rpc::{Peer, Router};
 
 use super::RootService;
@@ -42,14 +42,25 @@ impl RootService {
                 service.apply_admin_change(Some(revision), change, &peer).await
             },
         );
-        self.add_peer_handler(router, |service, request: ChangeNode, peer| async move {
-            service.apply_admin_change(None, AdminChange::Node(request), &peer).await.map(drop)
-        });
+        self.register_admin_change(router, AdminChange::Node);
+        self.register_admin_change(router, AdminChange::Settings);
+        self.register_admin_change(router, AdminChange::Revocation);
         self.add_peer_handler(router, Self::create_token);
         router.add_async_handler(self, Self::list_tokens);
         router.add_async_handler(self, |service, request: FinishVoterChange| async move {
             let command = MembershipCommand::FinishVoterChange(request);
             service.execute_command(RootCommand::Membership(command)).await.map(drop)
+        });
+    }
+
+    /// Serves a request by applying its change at any revision.
+    fn register_admin_change<R: Request<Response = ()>>(
+        self: &Arc<Self>,
+        router: &mut Router,
+        create_change: fn(R) -> AdminChange,
+    ) {
+        self.add_peer_handler(router, move |service, request: R, peer| async move {
+            service.apply_admin_change(None, create_change(request), &peer).await.map(drop)
         });
     }
 
@@ -114,10 +125,10 @@ impl RootService {
             AdminChange::Node(request) => {
                 RootCommand::Membership(MembershipCommand::ChangeNode(request))
             }
-            AdminChange::Settings(settings) => {
+            AdminChange::Settings(SetClusterSettings { settings }) => {
                 RootCommand::Membership(MembershipCommand::SetSettings(settings))
             }
-            AdminChange::Revocation { name } => RootCommand::RevokeTokens { name },
+            AdminChange::Revocation(RevokeToken { name }) => RootCommand::RevokeTokens { name },
         };
         let command = self.audit_command(peer, description, command);
         let output = replica.execute_in_term(term, command).await?;

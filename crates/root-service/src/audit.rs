@@ -49,10 +49,10 @@ impl RootService {
                 };
                 (action, map.nodes.get(node).map_or(node.to_string(), |info| info.name.clone()))
             }
-            AdminChange::Settings(settings) => {
-                ("settings", list_changed_fields(&map.settings, settings))
+            AdminChange::Settings(request) => {
+                ("settings", list_changed_fields(&map.settings, &request.settings))
             }
-            AdminChange::Revocation { name } => ("token revoke", name.clone()),
+            AdminChange::Revocation(request) => ("token revoke", request.name.clone()),
         }
     }
 }

@@ -9,7 +9,7 @@ use piecelog_proto::log::CommitResult;
 
 use super::LogState;
 use crate::Output;
-use crate::file::File;
+use crate::file::{File, TrashAccess};
 use crate::file_table::ALL_FILES;
 use crate::leases::{LeaseTable, Resource, StoredResult};
 use crate::packs::{PackContent, PackTable};
@@ -52,7 +52,10 @@ fn add_file(digest: &mut SetDigest, id: FileId, file: &File) {
     let versions = (status.oldest_contiguous_version, status.version);
     digest.add_record("file", (id, file.is_deleted, versions, status.fence_count));
     if file.trash_revision > 0 {
-        digest.add_record("trash", (id, file.is_trashed, file.trash_access, file.trash_revision));
+        digest.add_record("trash", (id, file.is_trashed, file.trash_revision));
+    }
+    if file.trash_access != TrashAccess::Pinned {
+        digest.add_record("trash access", (id, file.trash_access));
     }
     let infos = &file.versions.infos;
     for (index, info) in infos.get_indexes().zip(infos.iter_from(0)) {

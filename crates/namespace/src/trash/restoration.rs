@@ -93,12 +93,10 @@ impl Namespace {
         let created_count = self.tree.resolve_entry(target)?.missing_names.len() - 1;
         let record =
             self.trash.remove_file(file).expect("a file that is being restored has a record");
-        let parents = self.tree.list_former_parents(file);
         let (inode, entry) = self.tree.link_at_location(file.id.into(), target, context);
         if self.tree.build_path(&entry) == *record.path {
             let directories = self.tree.iter_directories(entry.directory).take(created_count);
-            for (id, parent) in Vec::from_iter(directories.zip(parents)) {
-                let (mode, owner) = (parent.get_mode(), parent.owner);
+            for (id, &(mode, owner)) in Vec::from_iter(directories.zip(&record.parents)) {
                 self.tree.update_inode(id, |inode| (inode.mode, inode.owner) = (mode, owner));
             }
         }

@@ -284,7 +284,7 @@ impl DirectoryTree {
         if self.get_entry(id).is_some() {
             self.record_rename(id, context);
         } else if !context.is_legacy() {
-            self.former_entries.insert(id, self.build_former_entry(&entry));
+            self.former_entries.insert(id, self.build_former_entry(&entry, context.feature_level));
         }
         let inode = self.record_event(id, InodeChange::Unlinked(entry), context);
         if inode.link_count == 0 && inode.get_file().is_none() {
@@ -438,7 +438,7 @@ impl DirectoryTree {
         );
         // The root group removes an abandoned staging directory regardless of the modes in it.
         require!(
-            context.is_legacy()
+            context.feature_level < 5
                 || !moved.inode.is_directory()
                 || self.iter_names(&destination).all(|name| find_lock_file_name(name).is_none()),
             "cannot move the directory {source} to {target}, whose path is reserved for the \

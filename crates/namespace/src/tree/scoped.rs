@@ -26,15 +26,17 @@ pub(crate) const DEFAULT_OWNER: Owner = Owner { user_id: 0, group_id: 0 };
 /// The last entry of a file that has no entry any more, but may be open.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct FormerEntry {
+    pub directory: InodeId,
     pub path: String,
-    /// The directories on `path` at the removal, from the innermost.
+    /// The directories on `path` at the removal, from the innermost. Empty below feature level 5.
+    #[serde(default)]
     pub parents: Vec<FormerParent>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct FormerParent {
     pub id: InodeId,
-    mode: u16,
+    pub mode: u16,
     pub owner: Option<Owner>,
     has_access_acl: bool,
 }
@@ -64,17 +66,17 @@ pub struct ScopedTree<'a> {
 }
 
 impl DirectoryTree {
-    pub(super) fn build_former_entry(&self, entry: &EntryKey) -> FormerEntry {
-        let parents = self.iter_directories(entry.directory).map(|id| {
-            let Inode { mode, owner, .. } = self.get_existing_inode(id);
-            FormerParent { id, mode, owner, has_access_acl: self.get_access_acl(id).is_some() }
-        });
-        FormerEntry { path: self.build_path(entry), parents: parents.collect() }
+    pub(super) fn build_former_entry(&self, entry: &EntryKey, feature_level: u32) -> FormerEntry {
+        let parents = self.describe_parents(entry).filter(|_| feature_level >= 5).collect();
+        FormerEntry { directory: entry.directory, path: self.build_path(entry), parents }
     }
 
-    pub(crate) fn list_former_parents(&self, file: FileKey) -> Vec<FormerParent> {
-        let entry = self.former_entries.get(&InodeId::from(file.id));
-        entry.map(|entry| entry.parents.clone()).unwrap_or_default()
+    /// Iterates over the directories on the path of `entry`, from the innermost.
+    pub(crate) fn describe_parents(&self, entry: &EntryKey) -> impl Iterator<Item = FormerParent> {
+        self.iter_directories(entry.directory).map(|id| {
+            let Inode { mode, owner, .. } = self.get_existing_inode(id);
+            FormerParent { id, mode, owner, has_access_acl: self.get_access_acl(id).is_some() }
+        })
     }
 
     fn get_access_acl(&self, id: InodeId) -> Option<&impl AsRef<[u8]>> {
@@ -146,7 +148,7 @@ impl<'a> ScopedTree<'a> {
     pub fn may_search_former_path(&mut self, file: FileKey, depth: usize) -> bool {
         let tree = self.tree;
         tree.former_entries.get(&InodeId::from(file.id)).is_some_and(
-            |FormerEntry { path, parents }| {
+            |FormerEntry { path, parents, .. }| {
                 self.locate_path(path.clone()) == Some(Position::Inside)
                     && self.may_search_parents(&parents[parents.len().saturating_sub(depth)..])
             },
@@ -337,8 +339,12 @@ impl<'a> ScopedTree<'a> {
         if inode.link_count > 0 {
             return tree.iter_entries(inode.id).filter_map(|entry| self.locate_entry(entry)).max();
         }
-        let FormerEntry { path, parents } = tree.former_entries.get(&inode.id)?;
-        let is_reachable = self.is_owner(inode) || self.may_search_parents(parents);
+        let FormerEntry { directory, path, parents } = tree.former_entries.get(&inode.id)?;
+        let is_reachable = self.is_owner(inode)
+            || match parents.is_empty() {
+                true => self.enter_directory(*directory).is_some(),
+                false => self.may_search_parents(parents),
+            };
         self.locate_path(path.clone()).filter(|_| is_reachable)
     }
 

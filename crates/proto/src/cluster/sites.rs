@@ -46,11 +46,22 @@ impl ClusterMap {
 
     /// Returns the groups to which clients may upload.
     pub fn list_upload_groups(&self) -> impl Iterator<Item = (StorageGroupId, &StorageGroup)> {
+        let needs_sites = self.protects_uploads_from_site_loss();
         let groups = self.storage_groups.iter().map(|(&id, group)| (id, group));
         groups.filter(move |(_, group)| {
-            self.accepts_new_pieces(group)
-                && (!self.requires_site_redundancy || self.spans_sites(group))
+            self.accepts_new_pieces(group) && (!needs_sites || self.spans_sites(group))
         })
+    }
+
+    /// Returns whether clients upload only to groups that span sites.
+    pub fn protects_uploads_from_site_loss(&self) -> bool {
+        match self.format_version {
+            5.. => self.requires_site_redundancy,
+            _ => {
+                self.nodes.values().any(|info| info.site.is_some())
+                    && self.has_replicated_group_across_sites()
+            }
+        }
     }
 
     /// Returns whether a group that spans sites accepts pieces of every size.

@@ -6,7 +6,7 @@ use piecelog_admin::{
     create_token, fetch_settings, find_node, find_node_with_name, list_tokens, revoke_token,
     update_settings,
 };
-use piecelog_proto::membership::{AdminChange, ApplyAdminChange, NodeChange};
+use piecelog_proto::membership::{AdminChange, ApplyAdminChange, NodeChange, RevokeToken};
 use piecelog_proto::{ErrorKind, Role};
 use piecelog_rpc::ClusterAccess;
 use piecelog_sim_platform::DirectoryFault;
@@ -148,7 +148,7 @@ fn concurrent_changes_of_different_settings_both_take_effect() {
 fn a_delayed_revocation_spares_a_later_token_of_the_same_name() {
     run_cluster(3, async |_, client| {
         create_token(client, "job".into(), Role::Reader, None).await.unwrap();
-        let change = AdminChange::Revocation { name: "job".into() };
+        let change = AdminChange::Revocation(RevokeToken { name: "job".into() });
         let mut delayed = ApplyAdminChange { revision: Default::default(), change };
         delayed.revision = call_root(client, delayed.clone()).await.unwrap().unwrap_err();
         revoke_token(client, "job".into()).await.unwrap();

@@ -9,7 +9,7 @@ use piecelog_client::{Client, ErrorKind};
 use piecelog_proto::cluster::ClusterSettings;
 use piecelog_proto::log::DeleteHistories;
 use piecelog_proto::statistics::GetRequestStatistics;
-use piecelog_proto::{FORMAT_VERSION, Request};
+use piecelog_proto::{FORMAT_VERSION, MIN_FORMAT_VERSION, Request};
 use piecelog_sim_platform::DiskImage;
 use tokio::time::{Instant, sleep};
 
@@ -29,7 +29,7 @@ async fn verify_cluster(cluster: &Cluster<'_>, manifest: &Manifest) -> Client {
         assert_eq!((inode.owner, inode.mode), (Some(expected.owner), expected.mode));
     }
     let settings = piecelog_admin::fetch_settings(&client).await.unwrap();
-    assert_eq!(client.router().get_map().format_version, FORMAT_VERSION);
+    assert!(client.router().get_map().has_format_version(MIN_FORMAT_VERSION));
     assert_eq!(settings.max_index_bytes, manifest.settings[0].max_index_bytes);
     assert_eq!(settings.replacement_timeout.as_secs(), manifest.settings[0].replacement_seconds);
     // A node learns of the last revocation with its next map.
@@ -103,6 +103,7 @@ fn members_with_disks_of_format_3_return_after_days() {
         cluster.start_nodes(1..NODE_COUNT - 1).await;
         let mut manifest = archive.manifest.clone();
         let client = verify_cluster(cluster, &manifest).await;
+        assert_eq!(client.router().get_map().format_version, MIN_FORMAT_VERSION);
         for _ in 0..10 {
             append_to_files(&client, &mut manifest).await;
             sleep(Duration::from_secs(60)).await;
@@ -114,7 +115,8 @@ fn members_with_disks_of_format_3_return_after_days() {
         // The returned members are now needed for a majority, and for each coded piece.
         cluster.cut_power([1, LOG_NODE_COUNT, LOG_NODE_COUNT + 1]);
         append_to_files(&client, &mut manifest).await;
-        verify_cluster(cluster, &manifest).await;
+        let client = verify_cluster(cluster, &manifest).await;
+        assert_eq!(client.router().get_map().format_version, FORMAT_VERSION);
     });
 }
 
