@@ -22,3 +22,5 @@ connection's future had returned, and so also reset the idle connections that th
 
 **Checked** with nginx 1.22: by default, unbuffered, and with `proxy_cache` and `proxy_force_ranges` under HTTP/1.0 and 1.1. No range mixed versions, and curl failed
 whenever the gateway was stopped or killed during a download.
+
+**Later.** The reset did not reach nginx over TLS, so HTTP/1.0 responses [have a length again](../bugs/gateway/nginx-hides-truncation-and-events.md).

@@ -17,6 +17,7 @@ from fsspec.utils import stringify_path
 
 import piecelog
 from piecelog import paths
+from piecelog.conflicts import LinkResolver, reject_conflicts
 
 
 class BulkOperations(AbstractFileSystem):
@@ -42,7 +43,14 @@ class BulkOperations(AbstractFileSystem):
         **options: Any,
     ) -> None:
         sources, targets = paths.plan_copy(self, path1, self, path2, recursive, maxdepth)
-        super().copy(sources, targets, recursive, on_error=on_error, **options)
+        ignores_missing_source = recursive if on_error is None else on_error != "raise"
+        for source, target in zip(sources, targets, strict=True):
+            try:
+                self.cp_file(source, target, **options)
+            except FileNotFoundError:
+                # The base method also ignores a target below a dangling link.
+                if not ignores_missing_source or self.isfile(source) or self.isdir(source):
+                    raise
 
     def get(
         self,
@@ -95,7 +103,9 @@ class BulkOperations(AbstractFileSystem):
                 pending += paths.list_children(self, transfer)
             else:
                 pairs[source, target] = None
-        paths.reject_conflicts(pairs, is_one_file_system=True)
+        reject_conflicts(pairs, is_one_file_system=True)
+        if len(pairs) > 1:
+            reject_conflicts(pairs, True, LinkResolver(self.client).resolve_entry)
         for source, target in pairs:
             if self._is_link_to(source, target):
                 raise piecelog.InvalidArgumentError(

@@ -29,8 +29,10 @@ import piecelog
 from piecelog._native import is_temporary_name
 from piecelog.bulk_operations import BulkOperations
 from piecelog.compression import install_compression_hooks
+from piecelog.conflicts import list_ancestors
 from piecelog.fsspec_hooks import install_fsspec_hooks
 from piecelog.pending_copy import PendingCopy
+from piecelog.pending_version import PendingVersion
 from piecelog.reader import ContentId, SnapshotReader, describe_file, find_commit_time
 from piecelog.sparse import MIN_LOCAL_HOLE_BYTES, write_chunks
 from piecelog.writer import EncodingWriter, TextWriter, TransactionWriter
@@ -83,8 +85,11 @@ class PiecelogFileSystem(BulkOperations):
             except NotADirectoryError as error:
                 raise piecelog.NotFoundError(str(error)) from error
             except (FileNotFoundError, piecelog.InvalidArgumentError) as error:
-                if not isinstance(error, FileNotFoundError) and (info := self._find_other(path)):
-                    return info
+                if not isinstance(error, FileNotFoundError):
+                    if (expanded_path := self.client._expand_path(path)) != path:
+                        return self.info(expanded_path) | {"name": path}
+                    if info := self._find_other(path):
+                        return info
                 if "@" not in path:
                     raise
                 source = self._pin_path(path)
@@ -128,7 +133,12 @@ class PiecelogFileSystem(BulkOperations):
 
     def ls(self, path: str, detail: bool = True, **options: Any) -> list[Any]:
         path = self._strip_protocol(path)
-        if (tagged_infos := self._find_tagged_infos(path, lists_directory=True)) is not None:
+        expanded_path = self.client._expand_path(path)
+        if (
+            tagged_infos := self._find_tagged_infos(expanded_path, lists_directory=True)
+        ) is not None:
+            for info in tagged_infos:
+                info["name"] = path + info["name"].removeprefix(expanded_path)
             return tagged_infos if detail else [info["name"] for info in tagged_infos]
         try:
             entries = self.client.list(path)
@@ -187,8 +197,7 @@ class PiecelogFileSystem(BulkOperations):
             raise piecelog.InvalidArgumentError(f"source and target are the same file {source!r}")
         # An error at the end of a transaction would stop its commit halfway.
         if self._intrans:
-            with suppress(FileNotFoundError):
-                self.client.open(target)
+            PendingVersion(self.client, target, "wb").discard()
         copy = PendingCopy(self, self._pin_path(source), target)
         if self._intrans:
             self.transaction.files.append(copy)
@@ -312,8 +321,18 @@ class PiecelogFileSystem(BulkOperations):
         except NotADirectoryError as error:
             raise piecelog.NotFoundError(str(error)) from error
         except piecelog.InvalidArgumentError:
+            if self._is_in_directory_tag(path):
+                raise
             # The text after an `@` is not a valid selector, so it is part of the name.
             return self.client.open(path).pin()
+
+    def _is_in_directory_tag(self, path: str) -> bool:
+        for prefix in (path, *list_ancestors(path)):
+            if "@" in posixpath.basename(prefix):
+                with suppress(FileNotFoundError, NotADirectoryError, piecelog.InvalidArgumentError):
+                    if self.client._find_tagged_entries(prefix, False) is not None:
+                        return True
+        return False
 
     def _infer_compression(self, path: str) -> Any:
         return get_compression(self._strip_selector(self._strip_protocol(path)), "infer")
@@ -344,6 +363,8 @@ class PiecelogFileSystem(BulkOperations):
         except (FileNotFoundError, NotADirectoryError, piecelog.InvalidArgumentError) as error:
             if info := self._find_other(path):
                 return [info]
+            if isinstance(error, piecelog.InvalidArgumentError) and self._is_in_directory_tag(path):
+                raise
             raise piecelog.NotFoundError(str(error)) from error
         if entries is None:
             return None

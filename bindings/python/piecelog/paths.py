@@ -9,16 +9,16 @@ from __future__ import annotations
 import glob
 import posixpath
 import re
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterator
 from itertools import compress
 from os import PathLike
-from pathlib import PurePosixPath
 from typing import Any, NamedTuple
 
 from fsspec.spec import AbstractFileSystem
 from fsspec.utils import other_paths, stringify_path
 
 import piecelog
+from piecelog.conflicts import list_ancestors, reject_aliases, reject_conflicts
 
 # Ends a recursive copy of a cycle, whose number of paths can grow exponentially with their depth.
 MAX_NESTED_LINK_COUNT = 8
@@ -52,11 +52,17 @@ def find_literal_prefix(fs: AbstractFileSystem, path: str) -> str:
     return prefix
 
 
+def find_client(fs: AbstractFileSystem) -> piecelog.Client | None:
+    client = getattr(fs, "client", None)
+    return client if isinstance(client, piecelog.Client) else None
+
+
 def resolve_tag_pattern(fs: AbstractFileSystem, path: str) -> str:
     """Replace the pattern in `DIRECTORY@PATTERN/PATH` with a version, which all files then share."""
-    client = getattr(fs, "client", None)
-    match = re.fullmatch(r"(.*)@([^/@]*\*[^/@]*)(/.*)?", path)
-    if not match or not isinstance(client, piecelog.Client) or not fs.exists(path):
+    if (client := find_client(fs)) is None:
+        return path
+    match = re.fullmatch(r"(.*)@([^/@]*\*[^/@]*)(/.*)?", client._expand_path(path))
+    if not match or not fs.exists(path):
         return path
     directory, pattern, suffix = match.groups("")
     if client._find_tagged_entries(f"{directory}@{pattern}", False) is None:
@@ -69,8 +75,9 @@ def match_pattern(
 ) -> dict[str, dict[str, Any]] | None:
     """Return the `info` of each match of `path`, or `None` if `path` is not a pattern.
 
-    `PATTERN@SELECTOR` matches that version of each file that has it. With `literal_brackets`, as
-    for a move or removal, `[` is not a wildcard and `@` is part of the name.
+    `PATTERN@SELECTOR` matches that version of each file or directory that has it, and the rest of
+    `path` applies in each such tree. With `literal_brackets`, as for a move or removal, `[` is not
+    a wildcard and `@` is part of the name.
     """
     if maxdepth is not None and maxdepth < 1:
         raise piecelog.InvalidArgumentError(f"maxdepth {maxdepth} must be at least 1")
@@ -80,17 +87,18 @@ def match_pattern(
         return None
     if literal_brackets:
         suffix = suffix.replace("[", "[[]")
-    pattern = (
-        glob.escape(resolve_tag_pattern(fs, prefix)) + suffix + ("/" if path.endswith("/") else "")
-    )
+    final_slash = "/" if path.endswith("/") else ""
+    pattern = glob.escape(resolve_tag_pattern(fs, prefix)) + suffix + final_slash
     matches = dict(AbstractFileSystem.glob(fs, pattern, maxdepth, detail=True))
-    file_pattern, separator, selector = path.rpartition("@")
-    if literal_brackets or not separator or "/" in selector:
+    if literal_brackets:
         return matches
-    file_paths = match_pattern(fs, file_pattern, maxdepth, literal_brackets) or {}
-    version_paths = (f"{file_path}@{selector}" for file_path in file_paths.keys() - matches)
-    versions = {name: fs.info(name) for name in version_paths if fs.exists(name)}
-    return dict(sorted((matches | versions).items()))
+    for selector in re.finditer(r"@[^/@]*(?=/|$)", suffix):
+        entry_pattern, rest = prefix + suffix[: selector.start()], suffix[selector.end() :]
+        for entry_path in match_pattern(fs, entry_pattern, maxdepth) or {}:
+            selected_path = entry_path + selector.group()
+            if (rest or entry_path not in matches) and fs.exists(selected_path):
+                matches |= fs.glob(selected_path + rest + final_slash, maxdepth, detail=True)
+    return dict(sorted(matches.items()))
 
 
 def reduce_depth(maxdepth: int | None) -> int | None:
@@ -217,37 +225,14 @@ def plan_copy(
         target_paths = other_paths(source_paths, target, exists=len(source_paths) == 1)
     pairs = zip(source_paths, target_paths, strict=True)
     is_file_flags = [not is_directory for is_directory in is_directory_by_pair.values()]
-    reject_conflicts(compress(pairs, is_file_flags), is_one_file_system=source_fs is target_fs)
+    file_pairs = list(compress(pairs, is_file_flags))
+    reject_conflicts(file_pairs, is_one_file_system=source_fs is target_fs)
+    reject_aliases(file_pairs, find_client(source_fs), find_client(target_fs))
     return source_paths, target_paths
 
 
 def _is_single_pattern(fs: AbstractFileSystem, path: Any) -> bool:
     return is_single_path(path) and find_literal_prefix(fs, path) != fs._strip_protocol(path)
-
-
-def reject_conflicts(pairs: Iterable[tuple[str, str]], is_one_file_system: bool) -> None:
-    """Fail if a target of `pairs` would overwrite another one, or a source that is still needed."""
-    targets: set[str] = set()
-    target_ancestors: set[str] = set()
-
-    def overlaps_target(path: str) -> bool:
-        return path in target_ancestors or not targets.isdisjoint([path, *list_ancestors(path)])
-
-    for source, target in pairs:
-        if is_one_file_system and source == target:
-            raise piecelog.InvalidArgumentError(f"source and target are the same file {source!r}")
-        if overlaps_target(target):
-            raise piecelog.InvalidArgumentError(
-                f"target {target!r} of {source!r} overlaps the target of another source"
-            )
-        targets.add(target)
-        target_ancestors.update(list_ancestors(target))
-        if is_one_file_system and overlaps_target(source):
-            raise piecelog.InvalidArgumentError(f"source {source!r} overlaps a target")
-
-
-def list_ancestors(path: str) -> list[str]:
-    return [str(parent) for parent in PurePosixPath(path).parents]
 
 
 def describe_missing_paths(argument: Any) -> piecelog.NotFoundError:

@@ -33,6 +33,9 @@ class PendingVersion:
         try:
             file = self._target = client.open(path)
         except FileNotFoundError:
+            # An error in `publish` would stop the commit of an fsspec transaction halfway.
+            if _is_link(client, path):
+                raise
             file = self.temporary_file = client.create(self._generate_temporary_path())
             file._set_writer_lock(True)
         if self._target and self._is_exclusive:
@@ -121,3 +124,10 @@ class PendingVersion:
     def _generate_temporary_path(self) -> str:
         directory = posixpath.dirname(self._path)
         return posixpath.join(directory, f"{TEMPORARY_NAME_PREFIX}{uuid.uuid4()}")
+
+
+def _is_link(client: piecelog.Client, path: str) -> bool:
+    try:
+        return client.get_entry_kind(path) == "link"
+    except (FileNotFoundError, piecelog.VersionExpiredError):
+        return False

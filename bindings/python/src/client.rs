@@ -4,8 +4,8 @@ use std::path::PathBuf;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use piecelog_client::{
-    ClientOptions, ErrorKind, FileId, FileKey, FileStatus, NewTag, QuotaLimits, TrashPolicy,
-    Version, blocking, find_config_path, load_config,
+    ClientOptions, DirectoryEntry, ErrorKind, FileId, FileKey, FileStatus, NewTag, QuotaLimits,
+    TaggedTree, TrashPolicy, Version, blocking, find_config_path, load_config,
 };
 use piecelog_proto::codec::{DecodeError, decode, encode};
 use piecelog_proto::namespace::{ChangeOptions, Location, NamespaceChange};
@@ -22,7 +22,8 @@ use crate::results::{
 };
 use crate::snapshot::Snapshot;
 use crate::trees::{
-    EntryTuple, build_tree, convert_directory_tag, convert_tagged_entry, find_tagged_entries,
+    EntryTuple, build_tree, convert_directory_tag, convert_tagged_entry, convert_tree_key,
+    find_tagged_entries,
 };
 
 const MAX_CONCURRENT_STAT_COUNT: usize = 16;
@@ -59,6 +60,17 @@ impl Client {
     /// A pickle holds the path of the configuration, and never the token.
     pub(crate) fn get_connection_arguments(&self) -> (&PathBuf, f64, u64) {
         (&self.config_path, self.timeout, self._cluster_id())
+    }
+
+    /// Runs `operation` on the entry `path` of the tree with the directory ID and the version in `key`.
+    fn run_on_tree<T: Send>(
+        &self,
+        py: Python<'_>,
+        key: (u64, u64),
+        path: &str,
+        operation: impl AsyncFnOnce(TaggedTree) -> piecelog_client::Result<T> + Send,
+    ) -> PyResult<T> {
+        run_detached(py, || self.handle.run_on_tree(convert_tree_key(key), path, operation))
     }
 }
 
@@ -264,11 +276,9 @@ impl Client {
         selector: Option<Selector>,
     ) -> PyResult<Bound<'py, PyAny>> {
         let (handle, selector) = (&this.get().handle, convert_selector(selector)?);
-        let open = async |client: &piecelog_client::Client| {
-            Ok(client.open_tree(path, selector).await?.tag().clone())
-        };
-        let tag = run_detached(this.py(), || handle.run_operation(open))?;
-        build_tree(this.into_any(), path, tag)
+        let open = async |client: &piecelog_client::Client| client.open_tree(path, selector).await;
+        let tree = run_detached(this.py(), || handle.run_operation(open))?;
+        build_tree(this.into_any(), path, &tree)
     }
 
     /// Block until `selector` selects a tag of a directory with at least `min_version`, and return its `Tree`.
@@ -284,35 +294,75 @@ impl Client {
         let min_version = Version(convert_integer("min_version", min_version)?);
         let timeout = convert_seconds("timeout", timeout)?;
         let wait = async |client: &piecelog_client::Client| {
-            Ok(client
-                .wait_for_directory_tag(path, selector, min_version, timeout)
-                .await?
-                .tag()
-                .clone())
+            client.wait_for_directory_tag(path, selector, min_version, timeout).await
         };
-        let tag = run_detached(this.py(), || handle.run_operation(wait))?;
-        build_tree(this.into_any(), path, tag)
+        let tree = run_detached(this.py(), || handle.run_operation(wait))?;
+        build_tree(this.into_any(), path, &tree)
+    }
+
+    /// Pin the file `path` of a tree, and give its `File` the path `full_path`.
+    fn _pin_in_tree(
+        this: Py<Self>,
+        py: Python<'_>,
+        key: (u64, u64),
+        path: &str,
+        full_path: &str,
+    ) -> PyResult<Snapshot> {
+        let key = convert_tree_key(key);
+        let snapshot = run_detached(py, || this.get().handle.pin_in_tree(key, path))?;
+        let file = Py::new(py, File::new(this, full_path, snapshot.file().clone()))?;
+        Ok(Snapshot::new(file, snapshot))
+    }
+
+    fn _stat_in_tree<'py>(
+        &self,
+        py: Python<'py>,
+        key: (u64, u64),
+        path: &str,
+    ) -> PyResult<NamedTuple<'py>> {
+        let stat = async |tree: TaggedTree| tree.get_file_status();
+        convert_status(py, self.run_on_tree(py, key, path, stat)?)
+    }
+
+    fn _list_in_tree<'py>(
+        &self,
+        py: Python<'py>,
+        key: (u64, u64),
+        path: &str,
+    ) -> PyResult<Vec<NamedTuple<'py>>> {
+        let entries =
+            self.run_on_tree(py, key, path, async |tree| tree.list("").await)?.into_iter();
+        entries
+            .map(|(name, entry)| convert_entry(py, DirectoryEntry { name, kind: entry.inode.kind }))
+            .collect()
     }
 
     fn _diff_tree(
         &self,
         py: Python<'_>,
-        old_path: &str,
+        key: (u64, u64),
         new_path: Option<&str>,
     ) -> PyResult<Vec<(String, &'static str)>> {
-        let differences = run_detached(py, || self.handle.diff_tree(old_path, new_path))?;
+        let differences = self.run_on_tree(py, key, "", async |tree| tree.diff(new_path).await)?;
         Ok(differences
             .into_iter()
             .map(|difference| (difference.path, difference.kind.get_name()))
             .collect())
     }
 
-    fn _clone_tree(&self, py: Python<'_>, path: &str, target_path: &str) -> PyResult<()> {
-        run_detached(py, || self.handle.clone_tree(path, target_path))
+    fn _clone_tree(&self, py: Python<'_>, key: (u64, u64), target_path: &str) -> PyResult<()> {
+        self.run_on_tree(py, key, "", async |tree| tree.clone_to(target_path).await)
     }
 
-    fn _restore_tree(&self, py: Python<'_>, path: &str, fence: bool) -> PyResult<()> {
-        run_detached(py, || self.handle.restore_tree(path, fence))
+    fn _restore_tree(&self, py: Python<'_>, key: (u64, u64), fence: bool) -> PyResult<()> {
+        self.run_on_tree(py, key, "", async |tree| tree.restore(fence).await)
+    }
+
+    /// Return `path`, with the targets in place of its symbolic links if one of them has a selector.
+    fn _expand_path(&self, py: Python<'_>, path: &str) -> PyResult<String> {
+        run_detached(py, || {
+            self.handle.run_operation(async |client| client.expand_path(path).await)
+        })
     }
 
     /// See `find_tagged_entries`.

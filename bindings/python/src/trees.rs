@@ -1,6 +1,8 @@
 //! Converts directory tags and their entries.
 
-use piecelog_client::{Client, DirectoryTag, Result, Tag, TaggedEntry};
+use piecelog_client::{
+    Client, DirectoryTag, InodeId, Result, Tag, TaggedEntry, TaggedTree, TreeKey, Version,
+};
 use pyo3::prelude::*;
 
 use crate::results::{NamedTuple, convert_status, convert_tag};
@@ -12,10 +14,15 @@ pub(crate) type EntryTuple<'py> = (String, &'static str, u64, Option<NamedTuple<
 pub(crate) fn build_tree<'py>(
     client: Bound<'py, PyAny>,
     directory: &str,
-    tag: DirectoryTag,
+    tree: &TaggedTree,
 ) -> PyResult<Bound<'py, PyAny>> {
-    let module = client.py().import("piecelog.tree")?;
-    module.call_method1("Tree", (client, directory, tag.name, tag.key.version.0))
+    let (module, tag) = (client.py().import("piecelog.tree")?, tree.tag());
+    let (TreeKey { directory: id, version }, path) = (tag.key, tree.format_tree_path(directory));
+    module.call_method1("Tree", (client, directory, &tag.name, version.0, path, id.0))
+}
+
+pub(crate) fn convert_tree_key((directory_id, version): (u64, u64)) -> TreeKey {
+    TreeKey { directory: InodeId(directory_id), version: Version(version) }
 }
 
 pub(crate) fn convert_directory_tag(py: Python<'_>, tag: DirectoryTag) -> PyResult<NamedTuple<'_>> {

@@ -18,7 +18,7 @@ use piecelog_proto::{GroupId, NodeId};
 use serde::Serialize;
 
 use self::assessment::{Condition, assess_piece};
-use self::listing::{ignore_removal, list_retained_files};
+use self::listing::{RetainedFiles, ignore_removal, list_retained_files};
 use self::replicas::find_diverged_replicas;
 use self::verifier::{PieceCopies, Verifier};
 use crate::problems::describe_divergence;
@@ -67,10 +67,11 @@ pub async fn verify_path(
     on_progress: impl Fn(u64),
 ) -> Result<FsckReport> {
     let diverged = find_diverged_replicas(client).await;
-    let (files, removed_files) = list_retained_files(client, path).await?;
+    let RetainedFiles { files, other_files, file_count } =
+        list_retained_files(client, path).await?;
     let router = client.router();
     let verifier = Verifier::new(router.clone(), client.options().timeout);
-    let report = Mutex::new(FsckReport { file_count: files.len() as u64, ..Default::default() });
+    let report = Mutex::new(FsckReport { file_count: file_count as u64, ..Default::default() });
     let missing_counts = Mutex::new(BTreeMap::<_, u64>::new());
     let record_piece = |path: &str, piece: PieceCopies| {
         if !piece.is_reused {
@@ -97,11 +98,10 @@ pub async fn verify_path(
     let results =
         stream::iter(files).map(|file| verify_file(file)).buffer_unordered(CONCURRENT_FILE_COUNT);
     results.try_collect::<()>().await?;
-    let verify_removed_file = async |key: FileKey| {
-        let name = format!("removed file {}", key.id);
+    let verify_other_file = async |(key, name): (FileKey, String)| {
         ignore_removal(verifier.verify_file(key, false, |piece| record_piece(&name, piece)).await)
     };
-    let results = stream::iter(removed_files).map(|key| verify_removed_file(key));
+    let results = stream::iter(other_files).map(|file| verify_other_file(file));
     results.buffer_unordered(CONCURRENT_FILE_COUNT).try_collect::<()>().await?;
     let map = router.get_map();
     let mut full_nodes = BTreeMap::new();

@@ -8,6 +8,7 @@ use piecelog_client::{
     Client, EntryKind, ErrorKind, FileKey, FileStatus, Inode, InodeId, Location, Result,
     TaggedEntry, TaggedTree, Version, VersionSelector,
 };
+use piecelog_proto::selector::split_selected_name;
 use piecelog_proto::{FileId, GroupId};
 use serde::Serialize;
 
@@ -110,7 +111,7 @@ pub fn describe_tagged_entry(path: &str, tree: &TaggedTree, entry: &TaggedEntry)
 
 /// Describes a directory, a file, `PATH@SELECTOR` or `DIRECTORY@SELECTOR/PATH`.
 pub async fn get_path_status(client: &Client, path: &str) -> Result<PathStatus> {
-    if let Some(tree) = client.find_tagged_path(path).await? {
+    if let Some(tree) = client.find_tagged_path(&client.expand_path(path).await?).await? {
         return Ok(describe_tagged_entry(path, &tree, tree.top()));
     }
     let summarize = |key, selector| summarize_version(client, key, selector);
@@ -153,17 +154,31 @@ pub async fn list_directory(
     let location = Location::parse(path)?;
     let build_path =
         |name: &str| format!("{}/{name}", location.path.as_str().trim_end_matches('/'));
-    if let Some(tree) = client.find_tagged_path(path).await? {
+    let list_tree = async |tree: TaggedTree| {
         if !tree.top().inode.is_directory() {
             return Ok(vec![describe_tagged_entry(path, &tree, tree.top())]);
         }
         let entries = tree.list("").await?.into_iter();
-        return Ok(entries
+        Ok(entries
             .map(|(name, entry)| describe_tagged_entry(&build_path(&name), &tree, &entry))
-            .collect());
+            .collect())
+    };
+    if let Some(tree) = client.find_tagged_path(path).await? {
+        return list_tree(tree).await;
     }
     let listing = match client.list_inodes(&location).await {
-        Err(error) if error.kind == ErrorKind::NotADirectory => {
+        // The target of a link may have a selector.
+        Err(error) if error.kind == ErrorKind::InvalidArgument => {
+            return match client.find_tagged_path(&client.expand_path(path).await?).await? {
+                Some(tree) => list_tree(tree).await,
+                None => Ok(vec![get_path_status(client, path).await?]),
+            };
+        }
+        // `PATH@SELECTOR` is a file too.
+        Err(error)
+            if error.kind == ErrorKind::NotADirectory
+                || (error.kind == ErrorKind::NotFound && split_selected_name(path).is_some()) =>
+        {
             return Ok(vec![get_path_status(client, path).await?]);
         }
         result => result?,

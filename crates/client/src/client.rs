@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use piecelog_proto::log::{FileStatus, VersionSelector};
 use piecelog_proto::namespace::{Inode, LinkPolicy, Location, NamespaceChange};
-use piecelog_proto::{ErrorKind, FileKey, Result, format_error};
+use piecelog_proto::{Error, ErrorKind, FileKey, Result, format_error};
 use piecelog_rpc::{ClusterAccess, ClusterRouter, ConnectionPool, PoolOptions};
 use piecelog_runtime::Environment;
 use tokio::time::{Instant, timeout};
@@ -66,7 +66,11 @@ impl Client {
 
     /// Returns a clone whose lookups, listings and opens follow no symbolic link.
     pub fn refuse_links(&self) -> Self {
-        Self { link_policy: LinkPolicy::Never, ..self.clone() }
+        self.with_link_policy(LinkPolicy::Never)
+    }
+
+    pub(crate) fn with_link_policy(&self, link_policy: LinkPolicy) -> Self {
+        Self { link_policy, ..self.clone() }
     }
 
     pub(crate) fn parse_location(&self, path: &str) -> Result<Location> {
@@ -148,8 +152,7 @@ impl Client {
     ) -> Result<(File, VersionSelector)> {
         let open = |key, selector: VersionSelector| async move {
             let file = match self.open_file(key, allow_stale).await {
-                // A directory tag keeps the version of a removed file.
-                Err(error) if error.kind == ErrorKind::NotFound => {
+                Err(error) if is_status_hidden(&error) => {
                     let file = self.attach_file(key, 0);
                     Box::pin(file.open_unpinned(selector.clone(), allow_stale)).await.map(|_| file)
                 }
@@ -180,7 +183,9 @@ impl Client {
     }
 
     async fn open_path(&self, path: &str, allow_stale: bool) -> Result<File> {
-        self.run_on_path(path, allow_stale, |key| self.open_file(key, allow_stale)).await
+        let result =
+            self.run_on_path(path, allow_stale, |key| self.open_file(key, allow_stale)).await;
+        self.explain_absence(path, result).await
     }
 
     async fn open_file(&self, key: FileKey, allow_stale: bool) -> Result<File> {
@@ -192,6 +197,12 @@ impl Client {
         let status = self.session.fetch_file_status(key, allow_stale).await?;
         Ok(self.attach_file(key, status.fence_count))
     }
+}
+
+/// Returns whether `error` of a file's status permits that a directory tag has a readable version of it.
+/// The file may have been removed, or moved out of the token's paths.
+pub(crate) fn is_status_hidden(error: &Error) -> bool {
+    matches!(error.kind, ErrorKind::NotFound | ErrorKind::PermissionDenied)
 }
 
 /// Parses the path of a file that is about to be created.

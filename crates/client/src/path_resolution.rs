@@ -52,13 +52,22 @@ impl Client {
         path: &str,
         operation: impl Fn(FileKey, VersionSelector) -> F,
     ) -> Result<T> {
-        let operation = &operation;
+        let result = self.run_on_live_version(path, &operation).await;
+        self.retry_in_tag(result, path, &operation).await
+    }
+
+    /// Like [`Self::run_on_confirmed_version`], for `PATH` or `PATH@SELECTOR`.
+    async fn run_on_live_version<T, F: Future<Output = Result<T>>>(
+        &self,
+        path: &str,
+        operation: &impl Fn(FileKey, VersionSelector) -> F,
+    ) -> Result<T> {
         let result = self.run_with_selector(path, false, |path, selector| async move {
             let reads_tags = matches!(selector, VersionSelector::Tag(_));
             self.run_on_confirmed_path(path, reads_tags, |key| operation(key, selector.clone()))
                 .await
         });
-        self.retry_in_tag(result.await, path, operation).await
+        result.await
     }
 
     /// Like [`crate::File::pin_if_possible`] with `allow_stale`, for `PATH` or `PATH@SELECTOR`. It
@@ -122,7 +131,8 @@ impl Client {
     }
 
     /// Returns `result`, unless it is the error of a `path` that is `DIRECTORY@SELECTOR/PATH`. It then
-    /// runs `operation` on that file and the number of its tagged version.
+    /// runs `operation` on that file and the number of its tagged version. It also follows a link whose
+    /// target has a selector.
     async fn retry_in_tag<T, F: Future<Output = Result<T>>>(
         &self,
         result: Result<T>,
@@ -137,8 +147,15 @@ impl Client {
             }
             result => return result,
         };
-        let tree = Box::pin(self.find_tagged_path(path)).await?.ok_or(error)?;
-        Box::pin(tree.run_on_version(operation)).await
+        let expanded_path = match error.kind {
+            ErrorKind::InvalidArgument => Box::pin(self.expand_path(path)).await?,
+            _ => path.to_owned(),
+        };
+        match Box::pin(self.find_tagged_path(&expanded_path)).await? {
+            Some(tree) => Box::pin(tree.run_on_version(operation)).await,
+            None if expanded_path == path => Err(error),
+            None => Box::pin(self.run_on_live_version(&expanded_path, &operation)).await,
+        }
     }
 
     /// Parses `path`. One with a final slash names no file, so it gives the error of its lookup.

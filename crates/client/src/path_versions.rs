@@ -5,8 +5,9 @@ use piecelog_proto::path::StorePath;
 use piecelog_proto::publication::{
     ChangeAtPath, NewTag, VersionAction, VersionChange, validate_tag_name,
 };
-use piecelog_proto::{ErrorKind, Result, Version};
+use piecelog_proto::{Result, Version};
 
+use crate::client::is_status_hidden;
 use crate::path_resolution::{check_deadline, split_selector};
 use crate::{Client, File, Snapshot};
 
@@ -36,10 +37,9 @@ impl Client {
         let open = |key, selector: VersionSelector| {
             let snapshot = open_snapshot(self.attach_file(key, 0), selector.clone());
             async move {
-                // A directory tag keeps the version of a removed file, which has no status.
                 let fetch_fence_count = async {
                     match self.stat_key(key).await {
-                        Err(error) if error.kind == ErrorKind::NotFound => Ok(0),
+                        Err(error) if is_status_hidden(&error) => Ok(0),
                         status => status.map(|status| status.fence_count),
                     }
                 };
@@ -67,6 +67,10 @@ impl Client {
         let deadline = self.session.compute_deadline();
         loop {
             let (file, selector) = self.open_versioned(path, false).await?;
+            let path = &match selector {
+                VersionSelector::Latest => path.to_owned(),
+                _ => self.expand_path(path).await?,
+            };
             if matches!(selector, VersionSelector::Number(_))
                 && self.find_tagged_path(path).await?.is_some()
             {

@@ -20,7 +20,7 @@ impl Client {
     /// Returns the quotas of `path` and of the directories above and below it, ordered by path.
     pub async fn list_quotas(&self, path: &str) -> Result<Vec<QuotaStatus>> {
         let request = ListQuotas { location: Location::parse(path)?, includes_descendants: true };
-        self.session.query_group(GroupId::ROOT, &request).await
+        self.explain_absence(path, self.session.query_group(GroupId::ROOT, &request).await).await
     }
 
     /// Returns the quotas that limit `location`, ordered by path.

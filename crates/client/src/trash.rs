@@ -113,7 +113,7 @@ impl Client {
     /// Returns the policy that applies in the directory `path`.
     pub async fn get_trash_policy(&self, path: &str) -> Result<TrashPolicy> {
         let request = GetTrashPolicy { location: Location::parse(path)? };
-        self.session.query_group(GroupId::ROOT, &request).await
+        self.explain_absence(path, self.session.query_group(GroupId::ROOT, &request).await).await
     }
 
     /// Sets the policy for later removals below the directory `path`. With `None`, that of its parent

@@ -97,19 +97,19 @@ function renderFile(report) {
   const summary = createReportCard("Summary", report, renderSummary);
   if (!report.value) return [summary];
   // With the key, all cards describe one file even while another takes over the path.
-  const { path, log_group: group, file_id: id } = report.value;
-  const file = `${group}-${id}`;
+  const { path } = report.value;
+  const file = formatFileKey(report.value);
+  const createButton = ({ version }) => createDownloadButton(report.value, version);
+  // A directory tag has one version of the file, whatever has happened to the live one.
+  const isTagged = report.value.tag_version !== undefined;
+  const selection = isTagged ? { file, version: report.value.version } : { file };
+  const fragmentMap = getReport("fragments", path, selection, FRAGMENT_MAP_INTERVAL_MS);
+  const fragmentCard = createReportCard("Fragmentation", fragmentMap, renderFragmentMap);
+  if (isTagged) return [summary, fragmentCard];
   const before = getPosition("before");
   const page = { count: PAGE_VERSION_COUNT + 1, ...(before > 0 && { before }) };
-  const fragmentMap = getReport("fragments", path, { file }, FRAGMENT_MAP_INTERVAL_MS);
   const versions = getReport("history", path, { file, ...page });
   const tags = getReport("tags", path, { file });
-  const createButton = ({ version }) =>
-    createElement(
-      "button",
-      { class: "link", "data-path": path, "data-file": file, "data-version": version },
-      "Download",
-    );
   return [
     summary,
     createBlock(
@@ -118,18 +118,34 @@ function renderFile(report) {
       createReportCard("Tags", tags, (value) => renderTags(value, createButton)),
     ),
     // Its height changes with the file's size, which must not move the download buttons.
-    createReportCard("Fragmentation", fragmentMap, renderFragmentMap),
+    fragmentCard,
   ];
 }
 
+const formatFileKey = (status) => `${status.log_group}-${status.file_id}`;
+
+function createDownloadButton(status, version) {
+  const file = formatFileKey(status);
+  return createElement(
+    "button",
+    { class: "link", "data-path": status.path, "data-file": file, "data-version": version },
+    "Download",
+  );
+}
+
 function renderSummary(status) {
-  return createFigures([
-    ["Latest version", formatCount(status.version)],
+  const isTagged = status.tag_version !== undefined;
+  const isSelected = isTagged || status.version !== status.latest_version;
+  const figures = createFigures([
+    [isSelected ? "Selected version" : "Latest version", formatCount(status.version)],
     ["Size", formatSize(status.size)],
-    ["Oldest contiguous version", formatCount(status.oldest_contiguous_version)],
+    isTagged
+      ? ["Version of the directory tag", formatCount(status.tag_version)]
+      : ["Oldest contiguous version", formatCount(status.oldest_contiguous_version)],
     ["Log group", status.log_group],
     ["Modified (UTC)", formatTime(status.modified_unix_ms)],
   ]);
+  return isSelected ? [figures, createDownloadButton(status, status.version)] : figures;
 }
 
 function renderFragmentMap(map) {

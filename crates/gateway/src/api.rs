@@ -13,10 +13,9 @@ use piecelog_admin::{
     describe_path, describe_tagged_entry, list_directory_tag_summaries, list_tag_summaries,
     summarize_version,
 };
-use piecelog_client::{ErrorKind, Version, VersionSelector, VersionSummary};
+use piecelog_client::{Client, EntryKind, ErrorKind, Version, VersionSelector, VersionSummary};
 use piecelog_proto::compaction::BLOCK_BYTES;
 use piecelog_proto::duration::parse_duration;
-use piecelog_proto::path::StorePath;
 use piecelog_proto::publication::MAX_PAGE_ITEMS;
 use serde::{Deserialize, Serialize};
 
@@ -79,11 +78,10 @@ async fn select_directory_tag(
     if request.selector == VersionSelector::Latest || request.tree.is_some() {
         return Ok(None);
     }
-    let version = match session.client.open_tree(&request.path, request.selector.clone()).await {
-        Err(error) if error.kind == ErrorKind::NotADirectory => return Ok(None),
-        tree => tree?.tag().key.version,
-    };
-    Ok(Some(format!("{}@{version}", StorePath::parse(&request.path)?)))
+    match session.client.open_tree(&request.path, request.selector.clone()).await {
+        Err(error) if error.kind == ErrorKind::NotADirectory => Ok(None),
+        tree => Ok(Some(tree?.format_tree_path(&request.path))),
+    }
 }
 
 pub(crate) async fn get_path_status(
@@ -200,11 +198,19 @@ pub(crate) async fn sign_urls(
         return Err(HttpError::from_bad_request(format!("ttl {ttl:?} exceeds {MAX_URL_TTL:?}")));
     }
     let origin = get_origin(&headers, connection.scheme)?;
+    // The gateway's own token looks up the tag in the path of a signed URL, which `file=` has not needed.
+    if claims.is_restricted
+        && request.key.is_some()
+        && let Err(error) = session.client.find_tagged_path(&request.path).await
+        && matches!(error.kind, ErrorKind::PermissionDenied | ErrorKind::Unavailable)
+    {
+        return Err(error.into());
+    }
     let (key, _) = session.pins.pin_version(&session.client, &request, ttl).await?;
     let expiry_unix_seconds = (state.get_unix_ms() + ttl.as_millis() as u64).div_ceil(1000);
-    let sign = |prefix: &str, query| {
+    let sign = |prefix: &str, path: &str, query| {
         let url = state.create_signer().sign_url(
-            &(prefix.to_owned() + &request.path),
+            &(prefix.to_owned() + path),
             query,
             expiry_unix_seconds,
             claims.id,
@@ -215,15 +221,37 @@ pub(crate) async fn sign_urls(
         VersionSelector::Tag(pattern) => vec![("version".to_owned(), pattern.clone())],
         _ => Vec::new(),
     };
-    // The gateway's own token serves a signed URL, so it must not follow the path to another file.
-    if claims.is_restricted {
+    // The gateway's own token serves a signed URL. It follows no link, and for a restricted token it must
+    // not follow the path to another file.
+    let events_path = match claims.is_restricted {
+        true => None,
+        false => find_path_without_links(&session.client, &request.path).await?,
+    };
+    if events_path.is_none() {
         let pairs = build_version_query(request.cluster_id, key).into_iter();
         events_query.extend(pairs.filter(|(name, _)| name != "version"));
     }
     Ok(Json(SignedUrls {
-        url: sign("/files", build_version_query(request.cluster_id, key)),
-        events_url: sign("/api/events", events_query),
+        url: sign(
+            "/files",
+            &request.format_stable_path(),
+            build_version_query(request.cluster_id, key),
+        ),
+        events_url: sign(
+            "/api/events",
+            events_path.as_ref().unwrap_or(&request.path),
+            events_query,
+        ),
         version: key.version,
         expires_unix_ms: expiry_unix_seconds * 1000,
     }))
+}
+
+/// Returns `None` if the links in `path` cannot be expanded.
+async fn find_path_without_links(client: &Client, path: &str) -> HttpResult<Option<String>> {
+    if let Some(expanded) = client.expand_links(path).await? {
+        return Ok(Some(expanded.path));
+    }
+    let kind = client.refuse_links().lookup(path).await;
+    Ok(matches!(kind, Ok(EntryKind::File(_))).then(|| path.to_owned()))
 }

@@ -34,6 +34,10 @@ pub(crate) async fn require_file_credentials(
         let access = state.tokens.build_access(get_bearer_token(request.headers())?);
         session = state.restricted_sessions.acquire_session(&session, access)?;
     }
+    // A signature permits only its own path, in which anyone who may write there could put a link.
+    if SignedUrl::parse(request.uri()).is_some() {
+        session.client = session.client.refuse_links();
+    }
     request.extensions_mut().insert::<Session>(session);
     let mut response = next.run(request).await;
     // The nodes have accepted the token, so 401 would ask the client for another one in vain.

@@ -85,7 +85,9 @@ async fn serve_mutable_url(
     } else {
         build_content_response(state, snapshot, etag, request).await?
     };
-    if response.status() == StatusCode::OK {
+    // A caching proxy could cut ranges out of a body of known length. HTTP/1.0 has no chunks, so only the
+    // length tells a truncated body from a complete one.
+    if response.status() == StatusCode::OK && request.version != axum::http::Version::HTTP_10 {
         response.headers_mut().remove(header::CONTENT_LENGTH);
     }
     let location = immutable_url.parse().expect("the URL is percent-encoded");

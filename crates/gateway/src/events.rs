@@ -16,7 +16,6 @@ use crate::authentication::wait_for_revocation;
 use crate::error::{HttpError, HttpResult};
 use crate::file_request::{FileRequest, Parameters, format_version_id};
 use crate::restricted_sessions::Session;
-use crate::signature::SignedUrl;
 use crate::state::SharedState;
 
 #[derive(Deserialize)]
@@ -36,9 +35,6 @@ pub(crate) async fn stream_events(
         let message = format!("{:?} is in a directory tag, so it has no events", request.path);
         return Err(HttpError::from_bad_request(message));
     }
-    // A signature permits only its own path, in which anyone who may write there could put a link.
-    let is_signed = SignedUrl::parse(&uri).is_some();
-    let client = if is_signed { client.refuse_links() } else { client };
     let file = request.open_file(&client).await?;
     let (key, cluster_id) = (file.key(), request.cluster_id);
     let last_event_id = headers.get("last-event-id").and_then(|id| id.to_str().ok());
@@ -65,7 +61,8 @@ pub(crate) async fn stream_events(
         }
         Err(error) => Event::default().event("failure").json_data(error),
     });
-    Ok(Sse::new(events).keep_alive(KeepAlive::default()))
+    // Without this header, nginx withholds the events until its buffer is full.
+    Ok(([("x-accel-buffering", "no")], Sse::new(events).keep_alive(KeepAlive::default())))
 }
 
 /// Returns the first version of `file` that follows `last_id`, an event ID or a version number.

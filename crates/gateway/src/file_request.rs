@@ -1,19 +1,29 @@
 //! Converts between URLs and the files and versions that they name.
 
-use axum::extract::{FromRequestParts, Path, Query};
+use std::future::ready;
+
+use axum::body::Body;
+use axum::extract::{FromRequestParts, Path, Query, Request};
+use axum::http::StatusCode;
 use axum::http::request::Parts;
+use axum::middleware::Next;
+use axum::response::Response;
+use futures::future::OptionFuture;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use piecelog_client::{
     Client, ErrorKind, File, FileId, FileKey, GroupId, Result, TaggedTree, VersionSelector,
     parse_selector,
 };
 use piecelog_proto::gateway::VersionKey;
+use piecelog_proto::path::StorePath;
+use piecelog_proto::selector::split_selected_name;
 use piecelog_proto::{ClusterId, format_error};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 
 use crate::error::{HttpError, HttpResult};
 use crate::restricted_sessions::Session;
+use crate::signature::SignedUrl;
 use crate::state::SharedState;
 
 const ESCAPED_IN_PATHS: &AsciiSet =
@@ -108,14 +118,28 @@ impl FromRequestParts<SharedState> for FileRequest {
             )
             .into());
         }
-        let path = format!("/{}", path.unwrap_or_default());
+        let mut path = format!("/{}", path.unwrap_or_default());
         let mut selector = version.as_deref().map(parse_selector).transpose()?.unwrap_or_default();
         let key = file.as_deref().map(parse_file_key).transpose()?;
         let Session { client, .. } = parts.extensions.get().expect("the request is authenticated");
-        let tree = if key.is_none() { client.find_tagged_path(&path).await? } else { None };
-        if tree.is_some() && version.is_some() {
-            let message = format!("{path:?} is in a directory tag, so it takes no version");
-            return Err(HttpError::from_bad_request(message));
+        let mut tree = None;
+        if key.is_none() {
+            if parts.extensions.get::<LinkExpansion>().is_some() {
+                path = client.expand_path(&path).await?;
+            }
+            tree = client.find_tagged_path(&path).await?;
+            // A signature permits only its own path.
+            let file_version = match tree.is_none() && SignedUrl::parse(&parts.uri).is_none() {
+                true => find_file_version(client, &path).await?,
+                false => None,
+            };
+            if version.is_some() && (tree.is_some() || file_version.is_some()) {
+                let subject =
+                    if tree.is_some() { "is in a directory tag" } else { "has a selector" };
+                let message = format!("{path:?} {subject}, so it takes no version");
+                return Err(HttpError::from_bad_request(message));
+            }
+            (path, selector) = file_version.unwrap_or((path, selector));
         }
         if let Some(content) = tree.as_ref().and_then(|tree| tree.top().content) {
             selector = VersionSelector::Number(content.version);
@@ -124,7 +148,48 @@ impl FromRequestParts<SharedState> for FileRequest {
     }
 }
 
+/// Returns the parts of `PATH@SELECTOR`, unless an entry has the name with the `@`.
+async fn find_file_version(
+    client: &Client,
+    path: &str,
+) -> Result<Option<(String, VersionSelector)>> {
+    use ErrorKind::{InvalidArgument, IsADirectory, NotADirectory, NotFound};
+    let Some((file_path, _)) = split_selected_name(path) else { return Ok(None) };
+    match client.run_on_version(path, false, |_, selector| ready(Ok(selector))).await {
+        Ok(VersionSelector::Latest) => Ok(None),
+        Err(error)
+            if matches!(error.kind, InvalidArgument | IsADirectory | NotADirectory | NotFound) =>
+        {
+            Ok(None)
+        }
+        selector => Ok(Some((file_path.to_owned(), selector?))),
+    }
+}
+
+/// Marks a request whose path may lead through a link to a selector.
+#[derive(Clone)]
+struct LinkExpansion;
+
+/// Repeats a refused request with [`LinkExpansion`], so that other requests need no further lookup.
+pub(crate) async fn retry_with_link_expansion(request: Request, next: Next) -> Response {
+    let (mut parts, body) = request.into_parts();
+    let response = next.clone().run(Request::from_parts(parts.clone(), body)).await;
+    if response.status() != StatusCode::BAD_REQUEST {
+        return response;
+    }
+    parts.extensions.insert(LinkExpansion);
+    next.run(Request::from_parts(parts, Body::empty())).await
+}
+
 impl FileRequest {
+    /// Returns a path that keeps its directory tag when a pattern or a link selects another.
+    pub(crate) fn format_stable_path(&self) -> String {
+        let format_path =
+            |tree: &TaggedTree| Some(format!("{}/{}", tree.tree_path()?, tree.top_path()));
+        let path = self.tree.as_ref().and_then(format_path);
+        path.filter(|path| StorePath::parse(path).is_ok()).unwrap_or_else(|| self.path.clone())
+    }
+
     /// Returns the version that an immutable URL names.
     pub(crate) fn get_version_key(&self) -> Option<VersionKey> {
         let VersionSelector::Number(version) = self.selector else { return None };
@@ -132,7 +197,10 @@ impl FileRequest {
     }
 
     pub(crate) fn format_immutable_url(&self, key: VersionKey) -> String {
-        format_url(&format!("/files{}", self.path), &build_version_query(self.cluster_id, key))
+        format_url(
+            &format!("/files{}", self.format_stable_path()),
+            &build_version_query(self.cluster_id, key),
+        )
     }
 
     pub(crate) async fn open_file(&self, client: &Client) -> Result<File> {
@@ -181,10 +249,22 @@ impl FileRequest {
         match operation(key).await {
             // A URL in a directory tag redirects to an immutable one, and the tag may have ended since.
             Err(error) if error.kind == ErrorKind::NotFound => {
-                if let Some(tree) = client.find_tagged_path(&self.path).await? {
-                    tree.pin("").await?;
+                let pin_tagged_file = async {
+                    let tree = client.find_tagged_path(&self.path).await?;
+                    OptionFuture::from(tree.as_ref().map(|tree| tree.pin_top())).await.transpose()
+                };
+                // Any other error would describe `path`, which `key` overrides.
+                match pin_tagged_file.await {
+                    Err(failure)
+                        if matches!(
+                            failure.kind,
+                            ErrorKind::VersionExpired | ErrorKind::Unavailable
+                        ) =>
+                    {
+                        Err(failure)
+                    }
+                    _ => Err(error),
                 }
-                Err(error)
             }
             result => result,
         }

@@ -12,6 +12,7 @@ use tower_http::cors::{AllowHeaders, Any, CorsLayer};
 use crate::authentication::{require_file_credentials, require_unrestricted_credentials};
 use crate::error::HttpError;
 use crate::failed_transfer::fail_error_transfer;
+use crate::file_request::retry_with_link_expansion;
 use crate::state::SharedState;
 use crate::{api, content, dashboard, events, metrics};
 
@@ -37,6 +38,7 @@ pub(crate) fn build_router(state: SharedState) -> Router {
         .route("/api/events/{*path}", get(events::stream_events))
         .route("/api/health", get(api::get_health))
         .route("/api/sign/{*path}", get(api::sign_urls))
+        .layer(from_fn(retry_with_link_expansion))
         .layer(from_fn_with_state(state.clone(), require_file_credentials));
     Router::new()
         .route("/api/status", get(api::get_cluster_status))

@@ -7,9 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use axum::Router;
-use axum::http::Version;
 use hyper::server::conn::http1;
-use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use piecelog_client::Client;
@@ -146,29 +144,6 @@ fn close_unauthenticated(connections: impl Iterator<Item = (Arc<Connection>, Abo
     }
 }
 
-/// HTTP/1.0, with which nginx forwards requests, ends a body of unknown length by closing the
-/// connection. So that no client takes a truncated body for the whole file, such a connection is
-/// reset unless it ends without an error, and the kernel resets all if the process is killed.
-struct ResettingStream {
-    stream: TcpStream,
-    needs_reset: AtomicBool,
-}
-
-impl ResettingStream {
-    fn new(stream: TcpStream) -> Result<Self> {
-        SockRef::from(&stream).set_linger(Some(Duration::ZERO))?;
-        Ok(Self { stream, needs_reset: AtomicBool::new(false) })
-    }
-}
-
-impl Drop for ResettingStream {
-    fn drop(&mut self) {
-        if !*self.needs_reset.get_mut() {
-            _ = SockRef::from(&self.stream).set_linger(None);
-        }
-    }
-}
-
 async fn serve_connection(
     stream: TcpStream,
     acceptor: Option<TlsAcceptor>,
@@ -176,12 +151,7 @@ async fn serve_connection(
 ) -> Result<()> {
     stream.set_nodelay(true)?;
     SockRef::from(&stream).set_tcp_user_timeout(Some(SEND_TIMEOUT))?;
-    let ResettingStream { stream, needs_reset } = &mut ResettingStream::new(stream)?;
     let service = TowerToHyperService::new(service);
-    let service = service_fn(|request| {
-        needs_reset.store(request.version() == Version::HTTP_10, Ordering::Relaxed);
-        service.call(request)
-    });
     let mut http = http1::Builder::new();
     http.timer(TokioTimer::new()).header_read_timeout(IDLE_TIMEOUT).title_case_headers(true);
     match acceptor {
@@ -191,6 +161,5 @@ async fn serve_connection(
             http.serve_connection(TokioIo::new(stream), service).await?;
         }
     }
-    needs_reset.store(false, Ordering::Relaxed);
     Ok(())
 }

@@ -127,6 +127,26 @@ def test_file_view_shows_versions_tags_and_fragments(page, gateway, client, dire
     assert download.value.path().read_bytes() == b"tagged"
 
 
+@pytest.mark.parametrize(
+    ("suffix", "is_removed"), [("@step/grid", False), ("@step/grid", True), ("/grid@step", False)]
+)
+def test_a_selected_version_is_downloaded(
+    page, gateway, client, file, directory, suffix, is_removed
+):
+    file.add_tag("step", file.write(0, b"tagged"))
+    client.add_directory_tag(directory, "step")
+    file.write(0, b"latest")
+    if is_removed:
+        client.remove(file.path)
+    sign_in(page, f"{gateway.url}/#{directory}{suffix}", gateway.token)
+    expect(page.get_by_label("Summary")).to_contain_text("Selected version1")
+    expect(page.get_by_label("Fragmentation")).to_contain_text("Fragments per")
+    expect(page.get_by_role("alert")).to_be_hidden()
+    with page.expect_download() as download:
+        page.get_by_role("button", name="Download").first.click()
+    assert download.value.path().read_bytes() == b"tagged"
+
+
 def test_overview_is_stale_while_the_gateway_hangs(page, gateway):
     sign_in(page, gateway.url, gateway.token)
     health = page.get_by_label("Health")

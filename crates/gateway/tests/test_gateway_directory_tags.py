@@ -1,5 +1,7 @@
 """`DIRECTORY@SELECTOR/PATH` in URLs."""
 
+import requests
+
 
 def test_a_tagged_file_is_served_after_its_removal(gateway, client, file, directory, path):
     file.write(0, b"first")
@@ -36,3 +38,21 @@ def test_a_tagged_file_is_served_after_its_removal(gateway, client, file, direct
         ("step-2/grid?version=1", 400),
     ]:
         assert gateway.send_request(f"/files{directory}@{suffix}").status_code == expected_status
+
+
+def test_an_immutable_url_keeps_the_tag_that_its_pattern_selected(gateway, client, file, directory):
+    version = client.add_directory_tag(directory, "step-1")
+    url = gateway.resolve_url(f"/files{directory}@step-*/grid")
+    assert url.startswith(f"/files{directory}%40{version}/grid?")
+
+
+def test_a_signed_events_url_follows_a_path_with_a_link(gateway, client, file, directory, path):
+    client.create_symbolic_link(".", f"{directory}/current")
+    file.write(0, b"first")
+    url = gateway.get_json(f"/api/sign{directory}/current/grid")["events_url"]
+    with requests.get(url, stream=True, timeout=60) as response:
+        assert response.status_code == 200
+        events = (line for line in response.iter_lines(1) if line.startswith(b"data:"))
+        assert b'"version":1' in next(events)
+        client.rename(client.create(f"{directory}/new").path, path, replace=True)
+        assert b'"version":0' in next(events)

@@ -48,6 +48,11 @@ def test_events_announce_versions_and_resume(gateway, file, path):
         assert file.write(0, b"b") == next(iterate_versions(response))
 
 
+def test_events_disable_the_buffer_of_a_proxy(gateway, file, path):
+    with gateway.send_request(f"/api/events{path}", stream=True) as response:
+        assert response.headers["X-Accel-Buffering"] == "no"
+
+
 def test_events_follow_the_path(gateway, client, file, path):
     file.add_tag("step-0")
     with gateway.send_request(f"/api/events{path}?version=step-*", stream=True) as response:

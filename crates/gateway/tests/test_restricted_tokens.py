@@ -44,3 +44,18 @@ def test_signed_urls_name_the_file_that_the_token_could_read(gateway, client, di
     assert requests.get(urls["url"], timeout=60).content == b"own"
     files = [parse_qs(urlsplit(urls[key]).query)["file"] for key in ["url", "events_url"]]
     assert files[0] == files[1]
+
+
+def test_a_signed_url_reveals_no_foreign_tag(gateway, client, directory, headers):
+    client.create(f"{directory}/foreign/project/file")
+    client.add_directory_tag(f"{directory}/foreign", "draft-7")
+    client.create(f"{directory}/work/own").write(0, b"own")
+    query = urlsplit(gateway.resolve_url(f"/files{directory}/work/own")).query
+    response = gateway.send_request(f"/api/sign{directory}/foreign@*/project?{query}", headers)
+    assert response.status_code == 403
+
+    urls = gateway.send_request(f"/api/sign{directory}/work/link@*/project?{query}", headers).json()
+    client.create_symbolic_link("../foreign", f"{directory}/work/link")
+    client.remove(f"{directory}/work/own")
+    response = requests.get(urls["events_url"], timeout=60)
+    assert (response.status_code, "draft-7" in response.text) == (404, False)

@@ -1,4 +1,4 @@
-"""A download without `Content-Length` fails if the gateway does not send all of it."""
+"""A download of a mutable URL fails if the gateway does not send all of it."""
 
 import http.client
 from signal import SIGKILL, SIGTERM
@@ -13,12 +13,18 @@ def start_download(gateway, path, token, http_version):
     connection._http_vsn_str = http_version
     connection.request("GET", f"/files{path}", headers={"Authorization": f"Bearer {token}"})
     response = connection.getresponse()
+    # A proxy may take a reset connection for a closed one, so the body must delimit itself.
+    assert response.chunked or response.length == 256 << 20
     assert (response.status, response.read(1)) == (200, b"\0")
     return response
 
 
 def count_remaining_bytes(response):
-    return sum(map(len, iter(lambda: response.read(1 << 20), b"")))
+    byte_count = sum(map(len, iter(lambda: response.read(1 << 20), b"")))
+    # Unlike `read()`, `read(size)` does not compare the body with its `Content-Length`.
+    if response.length:
+        raise http.client.IncompleteRead(b"", response.length)
+    return byte_count
 
 
 @pytest.mark.parametrize("http_version", ["HTTP/1.0", "HTTP/1.1"])

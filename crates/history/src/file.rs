@@ -155,6 +155,13 @@ impl File {
         self.versions.count_holds(version) > self.tags.iter_names(version).count() as u64
     }
 
+    /// Returns whether `version` is pinned, but neither tagged nor in the contiguous history.
+    pub fn is_only_held(&self, version: Version) -> bool {
+        version < self.versions.get_floor()
+            && self.tags.iter_names(version).next().is_none()
+            && self.is_pinned(version)
+    }
+
     pub fn release_hold(&mut self, version: Version) {
         if self.versions.release_hold(version) {
             self.index.release_hold(version);

@@ -3,6 +3,9 @@
 //! A replica keeps each answer for [`VALIDITY_DURATION`], and renews it in the background while it is in
 //! use. A denial, and the first request of a connection, always get a new answer. Without a majority of
 //! the root group, the newest known answer stays in force, so that open files stay usable.
+//!
+//! The live mode of a file governs its history. A version that only directory tags retain also needs a
+//! tag whose modes permit the read.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -70,18 +73,20 @@ impl LogGroup {
         file: FileKey,
         access: FileAccess,
     ) -> bool {
+        let held_version = self.find_held_version(&client.caller, file, access);
         let mut entries = self.permission_cache.0.lock();
         let Some(entry) = entries.get_mut(&(client.caller.token_id, file.id)) else { return false };
         let age = entry.request_time.elapsed();
         if age >= VALIDITY_DURATION
             || Some(entry.request_time) <= client.connection_time
-            || !entry.permissions.permits(access, client.checks_modes)
+            || !is_permitted(&entry.permissions, client, access, held_version)
         {
             return false;
         }
         if age >= RENEWAL_AGE && !std::mem::replace(&mut entry.is_renewing, true) {
             let (group, caller) = (self.clone(), client.caller.clone());
-            let renewal = async move { group.fetch_permissions(&caller, file, access).await };
+            let renewal =
+                async move { group.fetch_permissions(&caller, file, access, held_version).await };
             self.context.environment.spawn(renewal).detach();
         }
         true
@@ -93,9 +98,10 @@ impl LogGroup {
         file: FileKey,
         access: FileAccess,
     ) -> Result<(), RpcError> {
+        let held_version = self.find_held_version(&client.caller, file, access);
         let (permissions, is_confirmed) =
-            self.fetch_permissions(&client.caller, file, access).await;
-        if permissions.permits(access, client.checks_modes) {
+            self.fetch_permissions(&client.caller, file, access, held_version).await;
+        if is_permitted(&permissions, client, access, held_version) {
             return Ok(());
         }
         let id = file.id;
@@ -112,7 +118,7 @@ impl LogGroup {
             FileAccess::Stat => "look up",
             FileAccess::Lock => "lock",
             FileAccess::Read | FileAccess::ReadVersion(_) => "read",
-            FileAccess::Write => "change",
+            FileAccess::Write | FileAccess::WriteFromVersion(_) => "change",
         };
         Err(format_error!(
             PermissionDenied,
@@ -135,7 +141,10 @@ impl LogGroup {
             return Err(RpcError::Refused(format!("the file with ID {id} has no inode")));
         }
         match access {
-            FileAccess::Stat | FileAccess::Lock | FileAccess::Write => Ok(()),
+            FileAccess::Stat
+            | FileAccess::Lock
+            | FileAccess::Write
+            | FileAccess::WriteFromVersion(_) => Ok(()),
             FileAccess::ReadVersion(version)
                 if self.list_token_pins(caller, id).contains(&version) =>
             {
@@ -151,11 +160,20 @@ impl LogGroup {
         caller: &Caller,
         file: FileKey,
         access: FileAccess,
+        held_version: Option<Version>,
     ) -> (FilePermissions, bool) {
         let scope = caller.scope.clone().expect("only a restricted token is checked");
-        let version =
-            if let FileAccess::ReadVersion(version) = access { Some(version) } else { None };
-        let mut request = GetFilePermissions { scope, file, version, allow_stale: false };
+        let version = if let FileAccess::ReadVersion(version) = access {
+            Some(version)
+        } else {
+            held_version
+        };
+        let holding_trees = held_version.map_or(Vec::new(), |version| {
+            let tree_holds = self.replica.read_state().tree_holds().clone();
+            tree_holds.list_holding_trees(file.id, version)
+        });
+        let mut request =
+            GetFilePermissions { scope, file, version, holding_trees, allow_stale: false };
         let (context, request_time) = (&self.context, Instant::now());
         let deadline = request_time + MAJORITY_TIMEOUT;
         let mut answer = context.call_group_until(GroupId::ROOT, &request, deadline).await.ok();
@@ -165,20 +183,62 @@ impl LogGroup {
             let deadline = Instant::now() + REPLICA_TIMEOUT;
             answer = context.call_group_directly(GroupId::ROOT, &request, deadline).await.ok();
         }
-        if let Some(answer) =
-            answer.as_mut().filter(|answer| !answer.has_path && !answer.is_readable)
-        {
-            answer.readable_versions.extend(self.list_token_pins(caller, file.id));
-        }
+        let add_pinned_versions = |permissions: &mut FilePermissions| {
+            if permissions.is_readable && request.holding_trees.is_empty() {
+                permissions.readable_versions.extend(held_version);
+            } else if permissions.is_readable || !permissions.has_path {
+                permissions.readable_versions.extend(self.list_token_pins(caller, file.id));
+            }
+            permissions.readable_versions.sort_unstable();
+            permissions.readable_versions.dedup();
+        };
+        answer.iter_mut().for_each(add_pinned_versions);
         let key = (caller.token_id, file.id);
-        let permissions = self.permission_cache.merge_answer(key, answer, request_time);
-        (permissions.unwrap_or_default(), is_confirmed)
+        let newest = self.permission_cache.merge_answer(key, answer.clone(), request_time);
+        // An answer with a higher revision may be about another version.
+        if let Some(answer) = answer.filter(|_| is_confirmed) {
+            return (answer, true);
+        }
+        let mut newest = newest.unwrap_or_default();
+        if newest.is_readable {
+            add_pinned_versions(&mut newest);
+        }
+        (newest, false)
+    }
+
+    /// Returns the version of `access` if only pins and trees retain it, and modes bind `caller`.
+    fn find_held_version(
+        &self,
+        caller: &Caller,
+        file: FileKey,
+        access: FileAccess,
+    ) -> Option<Version> {
+        let (FileAccess::ReadVersion(version) | FileAccess::WriteFromVersion(version)) = access
+        else {
+            return None;
+        };
+        caller.scope.as_ref()?.user.as_ref().filter(|user| user.user_id != 0)?;
+        let is_held = self.replica.read_state().is_only_held(file.id, version);
+        // A root leader of format version 4 ignores `holding_trees`.
+        (is_held && self.context.cluster_router.get_map().has_format_version(5)).then_some(version)
     }
 
     fn list_token_pins(&self, caller: &Caller, file: FileId) -> Vec<Version> {
         let scanner = self.replica.read_state().create_pin_scanner();
         scanner.list_token_pins(file, caller.token_id)
     }
+}
+
+fn is_permitted(
+    permissions: &FilePermissions,
+    client: &ClientIdentity,
+    access: FileAccess,
+    held_version: Option<Version>,
+) -> bool {
+    let is_exempt = client.checks_modes && permissions.is_owned;
+    permissions.permits(access, client.checks_modes)
+        && held_version
+            .is_none_or(|version| is_exempt || permissions.readable_versions.contains(&version))
 }
 
 fn describe_removal(id: FileId) -> RpcError {

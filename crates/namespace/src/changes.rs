@@ -66,7 +66,12 @@ impl Namespace {
         check_permission(&self.tree, &change, &options)?;
         validate_mode(options.creation_mode)?;
         self.check_preconditions(&options.preconditions)?;
-        self.protect_tagged_trees(&change)?;
+        if context.feature_level >= 5 {
+            let scope = options.caller.as_ref().and_then(|caller| caller.scope.as_deref());
+            self.check_change_selectors(&change, scope)?;
+            self.record_links(&change, scope);
+        }
+        self.protect_tagged_trees(&change, context.feature_level)?;
         self.tree.check_quotas(&change)?;
         if let Some(file) = self.find_blocking_file(&change) {
             return Ok(ChangeProgress::Pending { file });

@@ -8,6 +8,7 @@ mod chunks;
 mod losses;
 mod queries;
 mod restricted;
+mod selectors;
 mod tagged_paths;
 
 use std::ops::RangeInclusive;

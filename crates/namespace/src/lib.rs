@@ -48,6 +48,7 @@ pub use self::feed::MAX_EVENT_COUNT;
 pub use self::holds::HolderState;
 use self::holds::Holds;
 use self::legacy::{LegacyCommand, SnapshotConversion};
+pub use self::permissions::copy_clone_attributes;
 pub use self::reconciliation::ReconciliationCommand;
 pub use self::renames::RecordedRevisions;
 use self::renames::RenameRevisions;

@@ -1,8 +1,8 @@
 //! Decides whether a restricted token may make a change. The rules are those of Linux.
 
 use piecelog_proto::namespace::{
-    ACCESS_ACL_NAME, AttributeChanges, ChangeOptions, DEFAULT_ACL_NAME, Inode, Location,
-    NamespaceChange, Owner,
+    ACCESS_ACL_NAME, AttributeChanges, ChangeOptions, DEFAULT_ACL_NAME, Inode, InodeDetails,
+    Location, NamespaceChange, Owner,
 };
 use piecelog_proto::{FileKey, Result, format_error};
 
@@ -39,6 +39,22 @@ pub(crate) fn find_creator(options: &ChangeOptions) -> Option<Owner> {
     };
     let default_owner = Owner { user_id: user.user_id, group_id: *user.group_ids.first()? };
     Some(options.creation_owner.filter(is_permitted).unwrap_or(default_owner))
+}
+
+/// Gives a clone the owner and the permission bits of `source`, less those that would admit other users.
+pub fn copy_clone_attributes(options: &mut ChangeOptions, source: &Inode, details: &InodeDetails) {
+    options.creation_owner = source.owner;
+    let mut mode = source.mode & 0o777;
+    if details.extended_attributes.contains_key(ACCESS_ACL_NAME) {
+        // The clone has no ACL, which may have refused users that the mode admits.
+        mode &= 0o700;
+    }
+    let group_id = source.owner.unwrap_or(DEFAULT_OWNER).group_id;
+    if find_creator(options).is_some_and(|creator| creator.group_id != group_id) {
+        let common_bits = mode >> 3 & mode & 0o7;
+        mode = mode & 0o700 | common_bits << 3 | common_bits;
+    }
+    (options.creation_mode, options.creation_umask) = (Some(mode), 0);
 }
 
 impl ScopedTree<'_> {

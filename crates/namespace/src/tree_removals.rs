@@ -98,7 +98,7 @@ impl Namespace {
             // A directory with tags cannot be removed, so it keeps its entries too.
             for id in parent.into_iter().flat_map(|id| self.tree.iter_directories(id)) {
                 let entry = self.tree.get_entry(id).expect("the directory is not the root");
-                self.protect_tagged_trees(&self.build_removal(entry)?)?;
+                self.protect_tagged_trees(&self.build_removal(entry)?, context.feature_level)?;
                 if id == directory.id {
                     break;
                 }

@@ -10,6 +10,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 pub use self::rules::{AccessRule, FileAccess, find_access_rule, has_access_rule};
+use crate::directory_tags::DENIED_VERSION;
 use crate::log::LeaseHandle;
 use crate::path::StorePath;
 use crate::{FileKey, GroupId, Result, Role, Version, define_methods, require};
@@ -93,8 +94,12 @@ pub struct GetUploadCapability {
 pub struct GetFilePermissions {
     pub scope: Arc<TokenScope>,
     pub file: FileKey,
-    /// If the file has no path, the answer tells whether a directory tag lets the token read this version.
+    /// If the file is not visible, or `holding_trees` is not empty, the answer tells whether a directory
+    /// tag lets the token read this version.
     pub version: Option<Version>,
+    /// The versions of the trees that hold `version`, if the history of the file no longer retains it.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub holding_trees: Vec<Version>,
     /// Lets any replica answer.
     pub allow_stale: bool,
 }
@@ -126,10 +131,12 @@ impl FilePermissions {
             FileAccess::Stat => self.is_visible,
             FileAccess::Lock => self.is_readable || self.is_writable || is_exempt,
             FileAccess::Read => self.is_readable || is_exempt,
+            FileAccess::ReadVersion(DENIED_VERSION)
+            | FileAccess::WriteFromVersion(DENIED_VERSION) => false,
             FileAccess::ReadVersion(version) => {
                 self.is_readable || is_exempt || self.readable_versions.contains(&version)
             }
-            FileAccess::Write => self.is_writable || is_exempt,
+            FileAccess::Write | FileAccess::WriteFromVersion(_) => self.is_writable || is_exempt,
         }
     }
 }

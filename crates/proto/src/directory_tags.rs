@@ -22,6 +22,7 @@ define_methods! {
     251, Reader: ListDirectoryTags => Vec<DirectoryTag>;
     252, Reader: LookupTagged => Option<TaggedLookup>;
     253, Reader: ListTaggedEntries => TaggedPage;
+    254, Reader: ExpandLinks => Option<ExpandedPath>;
     914, Node: HoldVersions => Vec<Option<TaggedContent>>;
     915, Node: EndTrees => ();
 }
@@ -38,6 +39,9 @@ pub const MAX_TAGGED_BYTES: u64 = 1 << 30;
 pub const MAX_DIRECTORY_RANK_COUNT: u32 = 1 << 16;
 /// The most files in one [`HoldVersions`] request, and the most holds that one command ends.
 pub const MAX_HOLDS_PER_COMMAND: usize = 256;
+
+/// Replaces the version of a tagged file that only its live mode would let the token read. No file has it.
+pub const DENIED_VERSION: Version = Version(crate::reconciliation::LOST_VERSION.0 - 1);
 
 /// Identifies a tree, whatever the names of its directory and its tag are.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -161,6 +165,25 @@ pub struct TaggedLookup {
     pub entry: TaggedEntry,
     /// The path of `entry` from the top of the tree, or from the start of the location, without links.
     pub relative_path: String,
+    /// `DIRECTORY@VERSION` without links, with leading zeros in `VERSION` if an entry has that name.
+    /// Absent for [`TreeSelection::Key`], and from nodes of format version 4.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub tree_path: Option<String>,
+}
+
+/// Replaces the symbolic links in `location` with their targets. The response is `None` if they cannot
+/// be followed. It needs format version 5.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ExpandLinks {
+    pub location: Location,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ExpandedPath {
+    /// It may not exist. After a missing name, it can contain `..`.
+    pub path: String,
+    /// Whether the target of a link has a selector. A lookup of the location then gives `InvalidArgument`.
+    pub has_link_selector: bool,
 }
 
 /// Lists entries in the order of their keys. The top directory has no key, and is not listed.

@@ -19,3 +19,9 @@ pub fn parse_selector(text: &str) -> Result<VersionSelector> {
     })?;
     Ok(VersionSelector::Number(Version(number)))
 }
+
+/// Returns the parts of `NAME@SELECTOR`, or `None` if the last component of `path` has another form.
+pub fn split_selected_name(path: &str) -> Option<(&str, VersionSelector)> {
+    let (name, text) = path.rsplit_once('@').filter(|(_, text)| !text.contains('/'))?;
+    Some((name, parse_selector(text).ok()?))
+}

@@ -44,6 +44,7 @@ impl RootService {
             request.options.caller = peer.get_caller().filter(|_| !is_anonymous).cloned();
             request.options.has_tagged_source =
                 service.has_tagged_source(&request.change, &peer).await?;
+            service.set_clone_attributes(&mut request).await?;
             service.change_namespace(request).await
         });
         router.add_async_handler(self, Self::get_result_count);

@@ -2,13 +2,14 @@
 
 use std::sync::Arc;
 
-use piecelog_namespace::{DirectoryTree, Namespace, ScopedTags};
+use piecelog_namespace::{DirectoryTree, Namespace, ScopedTags, copy_clone_attributes};
 use piecelog_proto::access::{FilePermissions, GetFilePermissions, TokenScope};
+use piecelog_proto::directory_tags::DENIED_VERSION;
 use piecelog_proto::namespace::{
-    DirectoryPage, EntryKey, Inode, InodeDetails, ListDirectory, Location, NamespaceChange,
-    ResolvedInode,
+    ChangeNamespace, DirectoryPage, EntryKey, Inode, InodeDetails, ListDirectory, Location,
+    NamespaceChange, ResolvedInode,
 };
-use piecelog_proto::{FileKey, Result, RpcError, Version, format_error};
+use piecelog_proto::{FileKey, InodeId, Result, RpcError, Version, format_error};
 use piecelog_rpc::Peer;
 
 use super::RootService;
@@ -16,16 +17,18 @@ use super::RootService;
 impl RootService {
     pub(super) async fn get_file_permissions(
         self: Arc<Self>,
-        GetFilePermissions { scope, file, version, allow_stale }: GetFilePermissions,
+        request: GetFilePermissions,
     ) -> Result<FilePermissions, RpcError> {
+        let GetFilePermissions { scope, file, version, holding_trees, allow_stale } = request;
         if !allow_stale {
             self.query_latest(|_| ()).await?;
         }
         let mut permissions = self.read_namespace(|namespace| {
             namespace.tree.restrict(&scope).get_file_permissions(file)
         })?;
-        if let Some(version) = version.filter(|_| !permissions.has_path && !permissions.is_readable)
-            && self.is_tagged_readable(scope, file, version).await?
+        if let Some(version) =
+            version.filter(|_| !permissions.is_visible || !holding_trees.is_empty())
+            && self.is_tagged_readable(scope, file, version, holding_trees).await?
         {
             permissions.readable_versions.push(version);
         }
@@ -43,13 +46,42 @@ impl RootService {
         else {
             return Ok(false);
         };
+        if version == DENIED_VERSION {
+            let message = "the mode in the directory tag does not let the token read the source";
+            return Err(format_error!(PermissionDenied, "{message}").into());
+        }
         let request = GetFilePermissions {
             scope: scope.clone(),
             file: source,
             version: Some(version),
+            holding_trees: Vec::new(),
             allow_stale: false,
         };
         Ok(!self.clone().get_file_permissions(request).await?.readable_versions.is_empty())
+    }
+
+    /// Gives a clone without a `creation_mode` the attributes of its source.
+    pub(super) async fn set_clone_attributes(
+        &self,
+        ChangeNamespace { change, options, .. }: &mut ChangeNamespace,
+    ) -> Result<(), RpcError> {
+        let (&mut NamespaceChange::CloneFile { source, version, .. }, None) =
+            (change, options.creation_mode)
+        else {
+            return Ok(());
+        };
+        let namespace = self.query_latest(|state| state.namespace.clone()).await?;
+        if let Ok(inode) = namespace.tree.get_inode(&InodeId::from(source.id).into()) {
+            copy_clone_attributes(options, &inode, &namespace.tree.get_details(inode.id));
+            return Ok(());
+        }
+        let find_entry = move |tags: &mut ScopedTags| tags.find_version(source, version);
+        match self.query_scoped_tags(namespace, Arc::default(), find_entry).await? {
+            Some(entry) => copy_clone_attributes(options, &entry.inode, &entry.details),
+            // Only a pin keeps the source, whose mode is no longer known.
+            None => options.creation_mode = Some(0o600),
+        }
+        Ok(())
     }
 
     async fn is_tagged_readable(
@@ -57,10 +89,13 @@ impl RootService {
         scope: Arc<TokenScope>,
         file: FileKey,
         version: Version,
+        holding_trees: Vec<Version>,
     ) -> Result<bool, RpcError> {
         let namespace = self.read_namespace(Namespace::clone)?;
         Ok(self
-            .query_scoped_tags(namespace, scope, move |tags| tags.is_readable(file, version))
+            .query_scoped_tags(namespace, scope, move |tags| {
+                tags.is_readable(file, version, &holding_trees)
+            })
             .await?)
     }
 
@@ -83,10 +118,10 @@ pub(super) fn look_up(
     location: &Location,
     peer: &Peer,
 ) -> Result<ResolvedInode> {
-    if let Some(scope) = peer.get_scope() {
-        tree.restrict(scope).check_lookup(location)?;
-    }
-    tree.look_up(location)
+    let scope = peer.get_scope().map(Arc::as_ref);
+    let access = scope.map_or(Ok(()), |scope| tree.restrict(scope).check_lookup(location));
+    (access.and_then(|()| tree.look_up(location)))
+        .or_else(|error| tree.refuse_link_selector(location, scope).and(Err(error)))
 }
 
 /// Returns the first `max_count` visible entries after `request.start_after`.
@@ -96,9 +131,9 @@ pub(super) fn list_directory(
     max_count: usize,
     peer: &Peer,
 ) -> Result<DirectoryPage> {
+    look_up(tree, &request.location, peer)?;
     let Some(scope) = peer.get_scope() else { return tree.list_directory(request, max_count) };
     let (mut scoped, location) = (tree.restrict(scope), &request.location);
-    scoped.check_lookup(location)?;
     let page = tree.list_directory(request, max_count)?;
     let directory = page.directory.inode;
     if !scoped.is_listable(&directory) {

@@ -5,18 +5,21 @@ use std::time::Duration;
 
 use piecelog_namespace::{Namespace, TagCommand};
 use piecelog_proto::directory_tags::{
-    ChangeDirectoryTag, DirectoryTag, ListDirectoryTags, ListTaggedEntries, LookupTagged,
-    TagChange, TaggedLookup, TaggedPage, TreeSelection,
+    ChangeDirectoryTag, DirectoryTag, ExpandLinks, ExpandedPath, ListDirectoryTags,
+    ListTaggedEntries, LookupTagged, TagChange, TaggedLookup, TaggedPage, TreeSelection,
 };
 use piecelog_proto::namespace::Location;
 use piecelog_proto::publication::{MAX_POLL_TIMEOUT, NewTag, validate_tag_name};
 use piecelog_proto::{ErrorKind, Result, RpcError, Version, format_error};
 use piecelog_rpc::{Peer, Router};
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use super::RootService;
 use super::cache_requests::list_dependencies;
 use super::path_requests::describe_interruption;
+
+/// A wait notices within this time that another directory has taken its path.
+const PATH_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 
 impl RootService {
     pub(super) fn register_tag_requests(self: &Arc<Self>, router: &mut Router) {
@@ -24,6 +27,7 @@ impl RootService {
         self.add_peer_handler(router, Self::list_directory_tags);
         self.add_peer_handler(router, Self::look_up_tagged);
         self.add_peer_handler(router, Self::list_tagged_entries);
+        self.add_peer_handler(router, Self::expand_links);
     }
 
     async fn change_directory_tag(
@@ -74,6 +78,9 @@ impl RootService {
         peer: Arc<Peer>,
     ) -> Result<Vec<DirectoryTag>, RpcError> {
         let namespace = self.get_complete_namespace(&request.location).await?;
+        namespace
+            .tree
+            .refuse_link_selector(&request.location, peer.get_scope().map(Arc::as_ref))?;
         if let Some(scope) = peer.get_scope() {
             namespace.tree.restrict(scope).check_tags(&request.location, false)?;
         }
@@ -108,15 +115,29 @@ impl RootService {
                     if error.kind == ErrorKind::VersionNotFound && Instant::now() < deadline => {}
                 result => return Ok(result?),
             }
-            let count_attempts =
-                |namespace: &Namespace| namespace.directory_tags.count_finished_attempts();
-            let known_count = count_attempts(&namespace);
+            let summarize = |namespace: &Namespace| {
+                let inode = namespace.tree.get_inode(&location).ok();
+                let directory = inode
+                    .map(|inode| inode.id)
+                    .or_else(|| namespace.find_tagged_directory(&location));
+                (namespace.directory_tags.count_finished_attempts(), directory)
+            };
+            let known_summary = summarize(&namespace);
             drop(namespace);
             self.wait_for_attempts(deadline, || {
-                Ok(self.read_namespace(count_attempts)? != known_count)
+                Ok(self.read_namespace(summarize)? != known_summary)
             })
             .await?;
         }
+    }
+
+    async fn expand_links(
+        self: Arc<Self>,
+        ExpandLinks { location }: ExpandLinks,
+        peer: Arc<Peer>,
+    ) -> Result<Option<ExpandedPath>, RpcError> {
+        let namespace = self.get_complete_namespace(&location).await?;
+        Ok(namespace.tree.expand_path(&location, peer.get_scope().map(Arc::as_ref)))
     }
 
     async fn list_tagged_entries(
@@ -144,7 +165,7 @@ impl RootService {
     }
 
     /// Returns at `deadline`, when the leadership changes, or when `condition` holds. It tests that
-    /// whenever an attempt has ended.
+    /// whenever an attempt has ended, and every [`PATH_CHECK_INTERVAL`].
     async fn wait_for_attempts(
         &self,
         deadline: Instant,
@@ -159,6 +180,7 @@ impl RootService {
                 Ok(()) = finished_counts.changed() => {}
                 _ = leadership.changed() => break,
                 () = sleep_until(deadline) => break,
+                () = sleep(PATH_CHECK_INTERVAL) => {}
             }
         }
         Ok(())

@@ -108,7 +108,9 @@ pub struct CloneCommand {
 
 impl CloneCommand {
     pub async fn run(self, client: &Client, options: &GlobalOptions) -> Result<()> {
-        if let Some(tree) = client.find_tagged_path(&self.source).await? {
+        if let Some(tree) =
+            client.find_tagged_path(&client.expand_path(&self.source).await?).await?
+        {
             return clone_tree(&tree, &self.source, &self.target, options).await;
         }
         let source = client.pin(&self.source).await?;
@@ -141,7 +143,7 @@ pub struct RestoreCommand {
 impl RestoreCommand {
     pub async fn run(self, client: &Client, options: &GlobalOptions) -> Result<()> {
         let Self { path, fence } = self;
-        if let Some(tree) = client.find_tagged_path(&path).await? {
+        if let Some(tree) = client.find_tagged_path(&client.expand_path(&path).await?).await? {
             return restore_tree(&tree, &path, fence, options).await;
         }
         ensure!(

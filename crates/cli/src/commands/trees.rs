@@ -9,7 +9,8 @@ use crate::output::format_table;
 
 /// Returns the tree if `path` is a directory of a directory tag.
 pub async fn find_tagged_directory(client: &Client, path: &str) -> Result<Option<TaggedTree>> {
-    Ok(client.find_tagged_path(path).await?.filter(|tree| tree.top().inode.is_directory()))
+    let tree = client.find_tagged_path(&client.expand_path(path).await?).await?;
+    Ok(tree.filter(|tree| tree.top().inode.is_directory()))
 }
 
 pub async fn diff_tree(old: &TaggedTree, new: Option<&str>, options: &GlobalOptions) -> Result<()> {

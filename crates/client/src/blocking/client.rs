@@ -14,8 +14,9 @@ use crate::config::load_config_again;
 use crate::observed_versions::ObservedVersions;
 use crate::{
     ClientOptions, ClusterAccess, DirectoryEntry, DirectoryTag, EntryKind, FileId, FileKey,
-    FileStatus, NewTag, Observations, QuotaLimits, QuotaStatus, Result, TrashEntry, TrashPolicy,
-    TreeDifference, Version, VersionSelector, describe_current_process, get_host_name,
+    FileStatus, NewTag, Observations, QuotaLimits, QuotaStatus, Result, TaggedTree, TrashEntry,
+    TrashPolicy, TreeDifference, TreeKey, Version, VersionSelector, describe_current_process,
+    get_host_name,
 };
 
 /// A connection to a cluster. It closes when it and all of its files have been dropped.
@@ -202,6 +203,22 @@ impl Client {
     pub fn pin(&self, path: &str) -> Result<Snapshot> {
         let snapshot = self.run_operation(async |client| client.pin(path).await)?;
         Ok(Snapshot::new(File::new(self.clone(), snapshot.file().clone()), snapshot))
+    }
+
+    /// Like [`Self::pin`], for the file `path` of the tree `key`.
+    pub fn pin_in_tree(&self, key: TreeKey, path: &str) -> Result<Snapshot> {
+        let snapshot = self.run_on_tree(key, path, async |tree| tree.pin_top().await)?;
+        Ok(Snapshot::new(File::new(self.clone(), snapshot.file().clone()), snapshot))
+    }
+
+    /// Runs `operation` on the entry `path` of the tree `key`, and blocks until it ends.
+    pub fn run_on_tree<T>(
+        &self,
+        key: TreeKey,
+        path: &str,
+        operation: impl AsyncFnOnce(TaggedTree) -> Result<T>,
+    ) -> Result<T> {
+        self.run_operation(async |client| operation(client.open_tree_entry(key, path).await?).await)
     }
 
     /// Runs `operation` on the asynchronous client, and blocks until it ends.

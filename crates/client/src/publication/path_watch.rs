@@ -12,7 +12,7 @@ use piecelog_proto::publication::ReachedVersion;
 use piecelog_proto::{ErrorKind, FileKey, Result, Version, format_error};
 use tokio::time::{Instant, sleep};
 
-use crate::{Client, MAX_TIMEOUT, Watch};
+use crate::{Client, MAX_TIMEOUT, TaggedTree, Watch};
 
 /// The time between lookups of a path that does not exist.
 const CREATION_POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -35,22 +35,23 @@ impl Client {
                 && let Some(tree) =
                     self.wait_for_tree(path, TreeSelection::InPath, Version(0), end_time).await?
             {
-                return Ok(tree
-                    .top()
-                    .content
-                    .map_or(tree.tag().key.version, |content| content.version));
+                return Ok(get_tagged_version(&tree));
             }
-            match watch.wait_on_current_file(end_time, timeout).await {
-                // A directory has just been created.
+            use ErrorKind::{IsADirectory, VersionExpired, VersionNotFound};
+            let error = match watch.wait_on_current_file(end_time, timeout).await {
                 Err(error)
-                    if matches!(
-                        error.kind,
-                        ErrorKind::VersionNotFound | ErrorKind::IsADirectory
-                    ) && self.find_tagged_path(path).await.transpose().is_some() =>
+                    if matches!(error.kind, VersionNotFound | VersionExpired | IsADirectory) =>
                 {
+                    error
+                }
+                result => return Ok(result?.1.version),
+            };
+            // A directory has just been created or renamed, or a link has the selector.
+            match self.find_tagged_path(&self.expand_path(path).await?).await {
+                Err(error) if matches!(error.kind, VersionNotFound | VersionExpired) => {
                     Err(format_error!(NotFound, "{error}"))
                 }
-                result => Ok(result?.1.version),
+                tree => tree?.as_ref().map(get_tagged_version).ok_or(error),
             }
         };
         repeat_while_absent(end_time, wait).await
@@ -150,6 +151,10 @@ impl PathWatch {
             None => client.run_on_version(path, false, accept).await,
         }
     }
+}
+
+fn get_tagged_version(tree: &TaggedTree) -> Version {
+    tree.top().content.map_or(tree.tag().key.version, |content| content.version)
 }
 
 /// Repeats `wait` while its path does not exist or the cluster is unavailable, until `end_time`.

@@ -39,7 +39,7 @@ impl TaggedTree {
         let (client, old) = (&self.client, Entries::from_iter(self.walk().await?));
         let new = match new {
             None => client.walk_live_tree(&self.locate_live_top()?).await?,
-            Some(path) => match client.find_tagged_path(path).await? {
+            Some(path) => match client.find_tagged_path(&client.expand_path(path).await?).await? {
                 Some(tree) => Entries::from_iter(tree.walk().await?),
                 None => {
                     client

@@ -3,14 +3,13 @@
 use std::collections::BTreeMap;
 
 use piecelog_proto::directory_tags::{
-    DirectoryTag, ListTaggedEntries, TaggedEntry, TaggedLookup, TreeKey, TreeSelection,
+    DirectoryTag, ListTaggedEntries, TaggedEntry, TaggedLookup, TreeKey,
 };
 use piecelog_proto::log::{FileStatus, VersionSelector};
 use piecelog_proto::namespace::{EntryKey, Location};
 use piecelog_proto::{Error, ErrorKind, FileKey, GroupId, InodeId, Result, Version, format_error};
 
 use super::join_paths;
-use super::tags::require_tree;
 use crate::client::get_file_key;
 use crate::{Client, Snapshot};
 
@@ -42,11 +41,21 @@ impl TaggedTree {
         &self.lookup.relative_path
     }
 
+    /// See [`TaggedLookup::tree_path`].
+    pub fn tree_path(&self) -> Option<&str> {
+        self.lookup.tree_path.as_deref()
+    }
+
+    /// Like [`Self::tree_path`], for a tree that was selected from the path `directory`.
+    pub fn format_tree_path(&self, directory: &str) -> String {
+        let directory = Some(directory.trim_end_matches('/')).filter(|path| !path.is_empty());
+        let format_path = || format!("{}@{}", directory.unwrap_or("/"), self.tag().key.version);
+        self.tree_path().map_or_else(format_path, str::to_owned)
+    }
+
     /// Follows the symbolic links that stay in the tagged directory.
     pub async fn open_subtree(&self, path: &str) -> Result<Self> {
-        let (key, path) = (self.tag().key, format!("/{}/{path}", self.top_path()));
-        let location = Location { base: key.directory, ..self.client.parse_location(&path)? };
-        require_tree(self.client.look_up_tagged(location, TreeSelection::Key(key)).await?, &path)
+        self.client.open_tree_entry(self.tag().key, &join_paths(self.top_path(), path)).await
     }
 
     pub async fn look_up(&self, path: &str) -> Result<TaggedEntry> {
@@ -100,9 +109,14 @@ impl TaggedTree {
 
     /// Pins the file `path`, which then stays readable even after the end of the tag.
     pub async fn pin(&self, path: &str) -> Result<Snapshot> {
+        self.open_subtree(path).await?.pin_top().await
+    }
+
+    /// Like [`Self::pin`], for the file at the top.
+    pub async fn pin_top(&self) -> Result<Snapshot> {
         let pin =
             |key, selector| async move { self.client.attach_file(key, 0).pin(selector).await };
-        self.open_subtree(path).await?.run_on_version(pin).await
+        self.run_on_version(pin).await
     }
 
     /// Runs `operation` on the file at the top and the number of its tagged version.

@@ -3,10 +3,11 @@
 use std::time::Duration;
 
 use piecelog_proto::directory_tags::{
-    ChangeDirectoryTag, DirectoryTag, ListDirectoryTags, LookupTagged, TagChange, TreeSelection,
+    ChangeDirectoryTag, DirectoryTag, ExpandLinks, ExpandedPath, ListDirectoryTags, LookupTagged,
+    TagChange, TreeKey, TreeSelection,
 };
 use piecelog_proto::log::VersionSelector;
-use piecelog_proto::namespace::Location;
+use piecelog_proto::namespace::{LinkPolicy, Location};
 use piecelog_proto::publication::{MAX_PAGE_ITEMS, NewTag, validate_tag_name};
 use piecelog_proto::{Error, ErrorKind, GroupId, Result, Version, format_error};
 use piecelog_rpc::CallError;
@@ -89,7 +90,33 @@ impl Client {
 
     /// Opens `DIRECTORY@SELECTOR[/PATH]`, which may be any kind of entry.
     pub async fn open_tagged_path(&self, path: &str) -> Result<TaggedTree> {
-        require_tree(self.find_tagged_path(path).await?, path)
+        require_tree(self.find_tagged_path(&self.expand_path(path).await?).await?, path)
+    }
+
+    /// Opens the entry `path` of the tree `key`, whatever the names of its directory and its tag are now.
+    pub async fn open_tree_entry(&self, key: TreeKey, path: &str) -> Result<TaggedTree> {
+        let location =
+            Location { base: key.directory, ..self.parse_location(&format!("/{path}"))? };
+        let tree = self.look_up_tagged(location, TreeSelection::Key(key)).await?;
+        check_final_slash(tree.as_ref(), path)?;
+        require_tree(tree, path)
+    }
+
+    /// Returns `path`, with the targets in place of its symbolic links if one of them has a selector.
+    pub async fn expand_path(&self, path: &str) -> Result<String> {
+        let expanded = self.expand_links(path).await?.filter(|path| path.has_link_selector);
+        let final_slash = if path.ends_with('/') { "/" } else { "" };
+        Ok(expanded.map_or_else(|| path.to_owned(), |expanded| expanded.path + final_slash))
+    }
+
+    /// See [`ExpandLinks`]. It also returns `None` for an invalid `path`, and below format version 5.
+    pub async fn expand_links(&self, path: &str) -> Result<Option<ExpandedPath>> {
+        match self.parse_location(path) {
+            Ok(location) if self.router().get_map().has_format_version(5) => {
+                self.session.query_group(GroupId::ROOT, &ExpandLinks { location }).await
+            }
+            _ => Ok(None),
+        }
     }
 
     /// Like [`Self::open_tagged_path`], but returns `None` if `path` has another form, or if an entry
@@ -97,10 +124,7 @@ impl Client {
     pub async fn find_tagged_path(&self, path: &str) -> Result<Option<TaggedTree>> {
         let Some(location) = self.parse_tagged_location(path) else { return Ok(None) };
         let tree = self.look_up_tagged(location, TreeSelection::InPath).await?;
-        if path.ends_with('/') && tree.as_ref().is_some_and(|tree| !tree.top().inode.is_directory())
-        {
-            return Err(format_error!(NotADirectory, "{path:?} is not a directory"));
-        }
+        check_final_slash(tree.as_ref(), path)?;
         Ok(tree)
     }
 
@@ -150,16 +174,37 @@ impl Client {
         location: &Location,
         error: Error,
     ) -> Result<TaggedTree> {
-        if error.kind != ErrorKind::NotFound || !location.path.as_str().contains('@') {
+        let mut location = location.clone();
+        if error.kind == ErrorKind::InvalidArgument && location.links != LinkPolicy::Never {
+            let client = self.with_link_policy(location.links);
+            location = client
+                .parse_location(&Box::pin(client.expand_path(location.path.as_str())).await?)?;
+        } else if error.kind != ErrorKind::NotFound {
             return Err(error);
         }
-        match Box::pin(self.look_up_tagged(location.clone(), TreeSelection::InPath)).await {
+        if !location.path.as_str().contains('@') {
+            return Err(error);
+        }
+        match Box::pin(self.look_up_tagged(location, TreeSelection::InPath)).await {
             // The `@` may be part of a name that does not exist yet.
             Err(failure) if failure.kind == ErrorKind::VersionNotFound => {
                 Err(format_error!(NotFound, "{error}, and {failure}"))
             }
             tree => tree?.ok_or(error),
         }
+    }
+
+    /// Returns `result` of an operation on the live entry `path`, unless it calls a tagged entry absent.
+    pub(crate) async fn explain_absence<T>(&self, path: &str, result: Result<T>) -> Result<T> {
+        if result.as_ref().is_err_and(|error| error.kind == ErrorKind::NotFound)
+            && let Ok(Some(_)) = Box::pin(self.find_tagged_path(path)).await
+        {
+            return Err(format_error!(
+                InvalidArgument,
+                "{path:?} is in a directory tag, which is read-only; this operation needs a live entry"
+            ));
+        }
+        result
     }
 
     pub(crate) async fn wait_for_tree(
@@ -235,6 +280,13 @@ impl Client {
             return Err(classify_failed_change(CallError { may_have_applied, ..failure }));
         }
     }
+}
+
+fn check_final_slash(tree: Option<&TaggedTree>, path: &str) -> Result<()> {
+    if path.ends_with('/') && tree.is_some_and(|tree| !tree.top().inode.is_directory()) {
+        return Err(format_error!(NotADirectory, "{path:?} is not a directory"));
+    }
+    Ok(())
 }
 
 pub(super) fn require_tree(tree: Option<TaggedTree>, path: &str) -> Result<TaggedTree> {

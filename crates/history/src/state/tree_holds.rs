@@ -26,6 +26,17 @@ impl TreeHolds {
         self.ended_trees.gaps(trees).next().is_none() && self.iter_holds(trees).next().is_none()
     }
 
+    /// Returns the sorted versions of the trees that hold `version` of `file`. It takes two lookups for
+    /// each tree of the group.
+    pub fn list_holding_trees(&self, file: FileId, version: Version) -> Vec<Version> {
+        let find_tree = |tree: u64| Some(self.versions.range((tree, FileId(0))..).next()?.0.0);
+        let trees = std::iter::successors(find_tree(0), |tree| find_tree(tree.checked_add(1)?));
+        trees
+            .filter(|&tree| self.versions.get(&(tree, file)) == Some(&version))
+            .map(Version)
+            .collect()
+    }
+
     fn iter_holds(&self, trees: &RangeInclusive<u64>) -> impl Iterator<Item = (u64, FileId)> {
         let (holds, last_tree) = (self.versions.range((*trees.start(), FileId(0))..), *trees.end());
         holds.map(|(&key, _)| key).take_while(move |&(tree, _)| tree <= last_tree)
@@ -42,6 +53,12 @@ impl TreeHolds {
 impl LogState {
     pub fn tree_holds(&self) -> &TreeHolds {
         &self.tree_holds
+    }
+
+    /// Returns whether only pins and trees retain `version` of `file`.
+    pub fn is_only_held(&self, file: FileId, version: Version) -> bool {
+        !self.tree_holds.versions.is_empty()
+            && self.files.get(&file).is_some_and(|file| file.is_only_held(version))
     }
 
     pub fn has_tree_hold(&self, tree: Version, file: FileId) -> bool {

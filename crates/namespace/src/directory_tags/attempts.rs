@@ -273,7 +273,12 @@ impl Namespace {
         tags.clock_ms = tags.clock_ms.max(clock_ms);
         match command {
             TagCommand::Change(request) => self.change_tag(*request, context)?,
-            TagCommand::BeginDraft { attempt } => tags.begin_draft(attempt),
+            TagCommand::BeginDraft { attempt } => {
+                if context.feature_level >= 5 {
+                    self.skip_hidden_versions(attempt);
+                }
+                self.directory_tags.begin_draft(attempt);
+            }
             TagCommand::AppendChunks { attempt, version, chunks } => {
                 if tags.has_draft(attempt, version)
                     && let Err(error) = tags.append_chunks(attempt, chunks)
@@ -300,14 +305,33 @@ impl Namespace {
         Ok(())
     }
 
+    /// Ends the next versions for which `DIRECTORY@VERSION` is the name of an entry.
+    fn skip_hidden_versions(&mut self, attempt: AttemptId) {
+        let Some(&Attempt { directory, .. }) = self.directory_tags.attempts.get(&attempt) else {
+            return;
+        };
+        let first_version = self.directory_tags.last_version.next();
+        let mut version = first_version;
+        while self.is_selector_hidden(directory, &version.to_string()) {
+            self.directory_tags.last_version = version;
+            version = version.next();
+        }
+        self.directory_tags.end_versions(first_version.0..=version.0 - 1);
+    }
+
     /// Refuses to change a tree, to hide it behind an entry of its name, or to remove its directory.
-    pub(crate) fn protect_tagged_trees(&self, change: &NamespaceChange) -> Result<()> {
+    pub(crate) fn protect_tagged_trees(
+        &self,
+        change: &NamespaceChange,
+        feature_level: u32,
+    ) -> Result<()> {
         let tags = &self.directory_tags;
         if tags.trees.is_empty() {
             return Ok(());
         }
         for location in change.list_locations() {
-            if let Some((directory, selector, _)) = self.split_tagged_location(location)
+            if let Some((directory, selector, _)) =
+                self.split_tagged_location(location, feature_level)
                 && tags.select_tree(directory, &selector, Version(0)).is_ok()
             {
                 return Err(format_error!(
@@ -358,9 +382,12 @@ impl Namespace {
     ) -> Result<Option<AppliedChange>> {
         if let Some(scope) = caller.as_ref().and_then(|caller| caller.scope.as_ref()) {
             self.tree.restrict(scope).check_tags(&location, true)?;
+            if context.feature_level >= 5 {
+                self.check_selector(&location, scope)?;
+            }
         }
         require!(
-            self.find_tagged_directory(&location).is_none(),
+            self.split_tagged_location(&location, context.feature_level).is_none(),
             "{location} has a selector, but only a live directory has tags"
         );
         let inode = self.tree.get_inode(&location)?;

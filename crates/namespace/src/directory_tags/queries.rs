@@ -7,10 +7,9 @@ use piecelog_proto::directory_tags::{
     TaggedPage, TreeKey, TreeSelection,
 };
 use piecelog_proto::log::VersionSelector;
-use piecelog_proto::namespace::{EntryKey, LinkPolicy, Location};
+use piecelog_proto::namespace::{EntryKey, Location};
 use piecelog_proto::publication::{MAX_PAGE_ITEMS, TagPattern, validate_tag_pattern};
-use piecelog_proto::selector::parse_selector;
-use piecelog_proto::{Error, InodeId, Result, Version, format_error, require};
+use piecelog_proto::{Error, FORMAT_VERSION, InodeId, Result, Version, format_error, require};
 
 use super::chunks::get_top_key;
 use super::{DirectoryTags, StoredTree};
@@ -42,7 +41,8 @@ impl Namespace {
         let (key, base, names) = match &request.tree {
             TreeSelection::InPath => {
                 let is_wait = !request.poll_timeout.is_zero();
-                let Some((directory, selector, names)) = self.split_tagged_location(location)
+                let Some((directory, selector, names)) =
+                    self.split_tagged_location(location, FORMAT_VERSION)
                 else {
                     return if is_wait { Ok(()) } else { self.check_former_tags(location) }
                         .map(|()| None);
@@ -71,7 +71,9 @@ impl Namespace {
                 check_search(key, directory)
             })?;
         let tag = describe_tree(key, tree, clock_ms);
-        Ok(Some(TaggedLookup { tag, entry, relative_path }))
+        let has_path = !matches!(request.tree, TreeSelection::Key(_));
+        let tree_path = has_path.then(|| self.build_tree_path(key));
+        Ok(Some(TaggedLookup { tag, entry, relative_path, tree_path }))
     }
 
     pub fn list_directory_tags(
@@ -85,37 +87,7 @@ impl Namespace {
         Ok(trees.map(|(&key, tree)| describe_tree(key, tree, clock_ms)).collect())
     }
 
-    /// Returns the directory of `DIRECTORY@SELECTOR/PATH`.
-    pub fn find_tagged_directory(&self, location: &Location) -> Option<InodeId> {
-        Some(self.split_tagged_location(location)?.0)
-    }
-
-    /// Returns the parts of `DIRECTORY@SELECTOR/PATH`, unless an entry has the name with the `@`.
-    pub(super) fn split_tagged_location<'a>(
-        &'a self,
-        location: &'a Location,
-    ) -> Option<(InodeId, VersionSelector, Vec<&'a str>)> {
-        if !location.path.as_str().contains('@') {
-            return None;
-        }
-        let resolution = self.tree.resolve(location).ok()?;
-        let (tagged_name, names) = resolution.missing_names.split_first()?;
-        let (name, selector) = tagged_name.rsplit_once('@')?;
-        let parent = resolution.inode.id;
-        if name.is_empty() && parent != InodeId::ROOT {
-            return None;
-        }
-        let links =
-            if location.links == LinkPolicy::Never { location.links } else { LinkPolicy::Follow };
-        let directory = Location { links, ..Location::from_name(parent, name).ok()? };
-        Some((
-            self.get_directory_id(&directory).ok()?,
-            parse_selector(selector).ok()?,
-            names.to_vec(),
-        ))
-    }
-
-    fn get_directory_id(&self, location: &Location) -> Result<InodeId> {
+    pub(super) fn get_directory_id(&self, location: &Location) -> Result<InodeId> {
         let inode = self.tree.get_inode(location)?;
         require_directory(&inode, location).map(|()| inode.id)
     }

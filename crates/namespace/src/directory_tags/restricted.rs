@@ -1,15 +1,16 @@
 //! The directory tags as a restricted token may see them.
 //!
 //! The token must be able to search the tagged directory, which must lie in one of its paths. Within the
-//! tree, the tagged mode of an inode and its current mode must both permit an access. A file that still
-//! has a path is governed by that alone, so only a removed file is ever looked up in a tree.
+//! tree, the tagged mode of an inode and its current mode must both permit an access. The token learns
+//! the tagged version of a file only if the tagged mode lets it read that.
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 
 use piecelog_proto::access::TokenScope;
 use piecelog_proto::directory_tags::{
-    ListTaggedEntries, LookupTagged, TaggedEntry, TaggedLookup, TaggedPage, TreeKey, TreeSelection,
+    DENIED_VERSION, ListTaggedEntries, LookupTagged, TaggedEntry, TaggedLookup, TaggedPage,
+    TreeKey, TreeSelection,
 };
 use piecelog_proto::namespace::ACCESS_ACL_NAME;
 use piecelog_proto::{FileKey, InodeId, Result, Version, format_error};
@@ -26,6 +27,7 @@ pub struct ChunkIndex(BTreeMap<ChunkId, Box<[InodeId]>>);
 /// A query may decode every chunk of a tree, so it belongs on a thread that may block.
 pub struct ScopedTags<'a> {
     namespace: &'a Namespace,
+    scope: &'a TokenScope,
     live: ScopedTree<'a>,
     index: &'a mut ChunkIndex,
     /// The result of [`Self::find_directory`] for each tree and directory.
@@ -44,6 +46,7 @@ impl Namespace {
         }
         ScopedTags {
             namespace: self,
+            scope,
             live: self.tree.restrict(scope),
             index,
             directories: BTreeMap::new(),
@@ -62,7 +65,8 @@ impl ScopedTags<'_> {
             TreeSelection::Key(key) => Some(key.directory),
             TreeSelection::InPath => {
                 self.live.check_lookup(location)?;
-                namespace.find_tagged_directory(location)
+                namespace.check_selector(location, self.scope)?;
+                None
             }
             TreeSelection::Selector(_) => {
                 self.live.check_lookup(location)?;
@@ -94,10 +98,18 @@ impl ScopedTags<'_> {
         Ok(page)
     }
 
-    /// Returns whether some tree lets the token read `version` of the removed `file`.
-    pub fn is_readable(&mut self, file: FileKey, version: Version) -> Result<bool> {
+    /// Returns whether some tree lets the token read `version` of `file`. Unless `holding_trees` is empty,
+    /// it considers only the trees with those sorted versions.
+    pub fn is_readable(
+        &mut self,
+        file: FileKey,
+        version: Version,
+        holding_trees: &[Version],
+    ) -> Result<bool> {
         for &tree in self.namespace.directory_tags.trees.keys().rev() {
-            if self.live.check_tag_access(tree.directory, SEARCH).is_err() {
+            let is_candidate =
+                holding_trees.is_empty() || holding_trees.binary_search(&tree.version).is_ok();
+            if !is_candidate || self.live.check_tag_access(tree.directory, SEARCH).is_err() {
                 continue;
             }
             for (parent, entry) in self.find_entries(tree, file.id.into())? {
@@ -110,6 +122,18 @@ impl ScopedTags<'_> {
             }
         }
         Ok(false)
+    }
+
+    /// Returns the entry of `version` of `file` in the newest tree that has it, whatever the token may see.
+    pub fn find_version(&mut self, file: FileKey, version: Version) -> Result<Option<TaggedEntry>> {
+        for &tree in self.namespace.directory_tags.trees.keys().rev() {
+            if let Some((_, entry)) = self.find_entries(tree, file.id.into())?.pop()
+                && entry.get_file_version() == Some((file, version))
+            {
+                return Ok(Some(entry));
+            }
+        }
+        Ok(None)
     }
 
     fn check_directory(&mut self, tree: TreeKey, id: InodeId, permission: u16) -> Result<()> {
@@ -188,8 +212,16 @@ impl ScopedTags<'_> {
     }
 
     fn filter_details(&self, entry: &mut TaggedEntry) {
-        if entry.inode.has_extended_attributes && !self.has_permission(entry, READ) {
-            remove_private_details(&mut entry.details);
+        if self.has_permission(entry, READ) {
+            return;
+        }
+        remove_private_details(&mut entry.details);
+        // The log group goes by the live mode.
+        let live = self.namespace.tree.get_inode(&entry.inode.id.into());
+        if let Some(content) = &mut entry.content
+            && live.is_ok_and(|live| self.live.has_permission(&live, READ))
+        {
+            content.version = DENIED_VERSION;
         }
     }
 }

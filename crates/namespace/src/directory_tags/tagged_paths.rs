@@ -8,17 +8,21 @@ use std::cmp::{Ordering, Reverse};
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
+use piecelog_proto::access::TokenScope;
 use piecelog_proto::log::VersionSelector;
-use piecelog_proto::namespace::Location;
+use piecelog_proto::namespace::{LinkPolicy, Location, NamespaceChange};
 use piecelog_proto::publication::TagPattern;
-use piecelog_proto::selector::parse_selector;
+use piecelog_proto::selector::split_selected_name;
 use piecelog_proto::{InodeId, Result, format_error};
 use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
 
 use crate::Namespace;
+use crate::tree::{Expansion, join_names};
 
 const MAX_BYTE_COUNT: usize = 4 << 20;
+/// Bounds the work for a path whose missing names often contain `@`.
+const MAX_CHECKED_SELECTOR_COUNT: usize = 16;
 /// The memory of a range beyond the text of its bounds.
 const RANGE_OVERHEAD_BYTES: usize = 64;
 /// Separates the path of a key from its selector. It is the lowest character, and occurs in neither.
@@ -173,42 +177,89 @@ impl Namespace {
         paths.insert_ranges(ranges);
     }
 
-    /// Fails with `VersionExpired` if `location`, which selects no tag, has led through one before.
-    pub(super) fn check_former_tags(&self, location: &Location) -> Result<()> {
-        let Ok(resolution) = self.tree.resolve(location) else { return Ok(()) };
-        let parent = resolution.inode.id;
-        let mut parent_path = self.build_directory_path(parent).trim_end_matches('/').to_owned();
-        for (index, tagged_name) in resolution.missing_names.iter().enumerate() {
-            if let Some((name, text)) = tagged_name.rsplit_once('@')
-                && let Ok(selector) = parse_selector(text)
+    /// Gives each symbolic link that `change` may move, replace or remove the selectors below its target,
+    /// unless `scope` hides those.
+    pub(crate) fn record_links(&mut self, change: &NamespaceChange, scope: Option<&TokenScope>) {
+        use NamespaceChange::{Exchange, Remove, RemoveTree, Rename};
+        if !matches!(change, Exchange { .. } | Remove { .. } | RemoveTree { .. } | Rename { .. }) {
+            return;
+        }
+        let (tree, paths) = (&self.tree, &mut self.directory_tags.paths);
+        for location in change.list_locations() {
+            let link = Location { links: LinkPolicy::Follow, ..location.clone() };
+            if tree.get_entry_inode(location).is_ok_and(|inode| inode.is_symbolic_link())
+                && scope.is_none_or(|scope| tree.restrict(scope).check_tags(&link, false).is_ok())
+                && let Some(Expansion { link_forms, final_form, .. }) = tree.expand_links(&link)
             {
-                let sibling = Location::from_name(parent, name).ok().filter(|_| index == 0);
-                let path = match sibling.and_then(|sibling| self.tree.get_inode(&sibling).ok()) {
-                    Some(inode) if inode.is_directory() => self.build_directory_path(inode.id),
-                    // The selector is that of a file.
-                    Some(_) if resolution.missing_names.len() == 1 => return Ok(()),
-                    _ => format!("{parent_path}/{name}"),
-                };
-                if self.directory_tags.paths.contains_selector(&path, &selector) {
-                    return Err(format_error!(
-                        VersionExpired,
-                        "the tag {text:?} of the directory {path:?} has been removed or has \
-                         expired, or the directory has been renamed"
-                    ));
+                // A further link on the way may have had other targets before.
+                let link_path = tree.describe_entry(location);
+                for (path, names) in link_forms.into_iter().chain([final_form]) {
+                    let target = join_names(&path, &names);
+                    if target != link_path {
+                        paths.insert_ranges(paths.translate_ranges(&target, &link_path));
+                    }
                 }
             }
-            parent_path.extend(["/", tagged_name]);
+        }
+    }
+
+    /// Fails with `VersionExpired` if `location`, which selects no tag, has led through one before.
+    pub(super) fn check_former_tags(&self, location: &Location) -> Result<()> {
+        let Some(Expansion { link_forms, final_form, .. }) = self.tree.expand_links(location)
+        else {
+            return Ok(());
+        };
+        let names = &final_form.1;
+        let entry = self.split_at_selector(location).map(|parts| parts.entry);
+        let inode = entry.as_ref().and_then(|entry| self.tree.get_inode(entry).ok());
+        if names.len() == 1 && inode.is_some_and(|inode| !inode.is_directory()) {
+            // The selector is that of a file.
+            return Ok(());
+        }
+        let selectors = (names.iter().enumerate())
+            .filter_map(|(index, name)| Some((index, split_selected_name(name)?)));
+        for (index, (name, selector)) in selectors.take(MAX_CHECKED_SELECTOR_COUNT) {
+            // The directory has one path for each link that leads to it, and its own.
+            let mut paths = Vec::new();
+            for (path, rest) in link_forms.iter().chain([&final_form]) {
+                let parent_count = rest.len().checked_sub(names.len() - index);
+                paths.extend(
+                    parent_count
+                        .map(|count| join_names(&join_names(path, &rest[..count]), &[name])),
+                );
+            }
+            let expansion = entry
+                .as_ref()
+                .filter(|_| index == 0)
+                .and_then(|entry| self.tree.expand_links(entry));
+            if let Some(Expansion { link_forms, final_form, .. }) = expansion {
+                let forms = link_forms.into_iter().chain([final_form]);
+                paths.extend(forms.map(|(path, rest)| join_names(&path, &rest)));
+            }
+            let mut paths = paths.iter().map(|path| if path.is_empty() { "/" } else { path });
+            if let Some(path) =
+                paths.find(|path| self.directory_tags.paths.contains_selector(path, &selector))
+            {
+                return Err(format_error!(
+                    VersionExpired,
+                    "the tag {:?} of the directory {path:?} has been removed or has expired, or \
+                     the directory has been renamed, or a link to it has changed",
+                    &names[index][name.len() + 1..]
+                ));
+            }
         }
         Ok(())
     }
 
-    fn build_directory_path(&self, id: InodeId) -> String {
+    pub(super) fn build_directory_path(&self, id: InodeId) -> String {
         self.tree.get_entry(id).map_or("/".into(), |entry| self.tree.build_path(entry))
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use piecelog_proto::selector::parse_selector;
+
     use super::*;
 
     fn contains_text(paths: &TaggedPaths, path: &str, text: &str) -> bool {

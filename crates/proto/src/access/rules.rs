@@ -5,7 +5,7 @@ use std::any::Any;
 use super::GetUploadCapability;
 use crate::consensus::WaitForLeader;
 use crate::directory_tags::{
-    ChangeDirectoryTag, ListDirectoryTags, ListTaggedEntries, LookupTagged,
+    ChangeDirectoryTag, ExpandLinks, ListDirectoryTags, ListTaggedEntries, LookupTagged,
 };
 use crate::gateway::{AddTimedPin, HasTimedPin};
 use crate::log::delegations::{
@@ -15,8 +15,8 @@ use crate::log::locks::{
     FindLockConflict, InheritLocks, LockMode, ProbeSharedFlock, ReclaimLocks, SetLock,
 };
 use crate::log::{
-    AcquirePin, CloseLease, CommitRequest, GetAppliedIndex, GetFileStatus, GetRenameRevision,
-    OpenLease, RenewLease, ResolveRead, VersionSelector,
+    AcquirePin, Change, CloseLease, CommitRequest, GetAppliedIndex, GetFileStatus,
+    GetRenameRevision, OpenLease, RenewLease, ResolveRead, VersionSelector,
 };
 use crate::membership::GetMapUpdate;
 use crate::namespace::{
@@ -53,6 +53,15 @@ pub enum FileAccess {
     Read,
     ReadVersion(Version),
     Write,
+    /// A restore or a tag, which makes that version readable under the live mode.
+    WriteFromVersion(Version),
+}
+
+fn get_change_access(source: &VersionSelector) -> FileAccess {
+    match *source {
+        VersionSelector::Number(version) => FileAccess::WriteFromVersion(version),
+        VersionSelector::Latest | VersionSelector::Tag(_) => FileAccess::Write,
+    }
 }
 
 macro_rules! define_access_rules {
@@ -78,7 +87,7 @@ define_access_rules! {
     OpenCache, PollCache, CloseCache, RenewDelegations, ReleaseDelegation => |_| Permitted;
     GetRenameRevision => |_| Permitted;
 
-    Lookup, ListDirectory, GetInodeDetails, FillCache, WatchNamespace => |_| Namespace;
+    Lookup, ListDirectory, GetInodeDetails, ExpandLinks, FillCache, WatchNamespace => |_| Namespace;
     ChangeDirectoryTag, ListDirectoryTags, LookupTagged, ListTaggedEntries => |_| Namespace;
     ChangeNamespace, HoldFiles, ListTrash, GetTrashPolicy, ListQuotas => |_| Namespace;
 
@@ -95,9 +104,13 @@ define_access_rules! {
     };
     DiffVersions => |request| File(request.file, ReadVersion(request.old.max(request.new)));
     HasTimedPin => |request| File(request.version.file, ReadVersion(request.version.version));
-    CommitRequest => |request| File(request.commit.file, Write);
-    ChangeAtPath => |request| File(request.change.file, Write);
-    AddTag, JoinCollectiveTag, RemoveTag, SetRetention => |request| File(request.file, Write);
+    CommitRequest => |request| match &request.commit.change {
+        Change::Restore { selector, .. } => File(request.commit.file, get_change_access(selector)),
+        _ => File(request.commit.file, Write),
+    };
+    ChangeAtPath => |request| File(request.change.file, get_change_access(&request.change.selector));
+    AddTag => |request| File(request.file, get_change_access(&request.selector));
+    JoinCollectiveTag, RemoveTag, SetRetention => |request| File(request.file, Write);
     AcquireDelegation => |request| File(request.file, Write);
 
     FetchParts => |request| Fetch(request);

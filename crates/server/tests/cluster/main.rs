@@ -53,6 +53,7 @@ mod restricted_tokens;
 mod root_partition;
 mod scale;
 mod security;
+mod selectors;
 mod separate_log_group;
 mod site_changes;
 mod sites;

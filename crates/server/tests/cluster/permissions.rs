@@ -49,7 +49,7 @@ const EXPECTED_ROLES: &[(u16, Role, Sender)] = list_methods! {
     Node: 140 144 32908;
     Admin: 229;
     Writer: 250;
-    Reader: 251 252 253;
+    Reader: 251 252 253 254;
     Node: 914 915 33682 33683;
     Reader: 324 328;
     Writer: 325 326 327;
@@ -102,7 +102,7 @@ fn exactly_the_permitted_roles_reach_each_method() {
 
 /// The methods whose use by a restricted token has been reviewed. See `piecelog_proto::access`.
 const RESTRICTED_METHODS: &[&[u16]] = &[
-    &[100, 141, 200, 201, 202, 203, 204, 206, 207, 240, 241, 242, 243, 250, 251, 252, 253],
+    &[100, 141, 200, 201, 202, 203, 204, 206, 207, 240, 241, 242, 243, 250, 251, 252, 253, 254],
     &[260, 261, 262],
     &[300, 301, 302, 303, 304, 305, 306, 317, 318, 320, 321, 322, 323, 324, 325, 326, 327, 328],
     &[400, 401, 402, 719, 900, 901, 902, 903, 904, 905, 906, 907, 908, 913, 1000, 1002],

@@ -106,7 +106,6 @@ fn a_former_path_of_a_tag_is_never_absent() {
 }
 
 #[test]
-#[should_panic(expected = "the former path through the link looks absent")]
 fn a_former_path_of_a_tag_through_a_symbolic_link_is_never_absent() {
     run_tag_scenario(1, 3, async |_, client| {
         write_text(client, "/run7/grid", "data").await;

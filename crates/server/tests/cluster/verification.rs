@@ -17,6 +17,7 @@ use crate::fixture::{
     TestCluster, call_root, change_node, create_spec, run_unstarted, wait_until_resolved,
 };
 use crate::inline_writes::connect_writer;
+use crate::log_service::create_tag;
 
 const FILE_BYTES: usize = 1 << 20;
 /// The nodes before this one have only the log role, and the others only the storage role.
@@ -83,6 +84,33 @@ fn fsck_reports_corrupt_superblocks_until_their_pieces_are_safe() {
         (FIRST_STORAGE_INDEX..6).for_each(|index| cluster.cut_power(index));
         cluster.start_nodes(FIRST_STORAGE_INDEX..6).await;
         assert!(file.read(0, FILE_BYTES as u64).await.unwrap().data == create_content());
+    });
+}
+
+#[test]
+fn fsck_of_a_directory_verifies_its_tags_and_its_trash() {
+    run_with_file(3, async |cluster, client, _| {
+        for path in ["/run/a/tagged", "/run/a/trashed", "/other/tagged"] {
+            client.create(path, false).await.unwrap().write(0, create_content()).await.unwrap();
+        }
+        client.add_tag("/run/a/trashed", create_tag("kept")).await.unwrap();
+        client.remove("/run/a/trashed").await.unwrap();
+        for directory in ["/run", "/other"] {
+            client.add_directory_tag(directory, create_tag("step")).await.unwrap();
+        }
+        for path in ["/run/a/tagged", "/other/tagged"] {
+            client.remove(path).await.unwrap();
+        }
+        sleep(Duration::from_secs(5)).await;
+        for machine in &cluster.machines[FIRST_STORAGE_INDEX..] {
+            corrupt_superblocks(machine.disk());
+        }
+        let both = ["/run/a/trashed in the trash", "/run@step/a/tagged"];
+        for (path, expected) in [("/run", &both[..]), ("/run/a", &both), ("/run@step", &both[1..])]
+        {
+            let report = verify_path(client, path, drop).await.unwrap();
+            assert_eq!(Vec::from_iter(report.damaged_files.keys()), expected, "{path}");
+        }
     });
 }
 
