@@ -26,6 +26,7 @@ pub(crate) use builder::{RecordBuilder, RecordPieces};
 pub use range::{WriteData, WriteRange, count_rows};
 pub use staged::StagedData;
 pub use transaction::{Transaction, TransactionMode};
+pub(crate) use upload::rewrites::check_rewrite;
 
 /// How many leases may end during one write before it fails.
 const MAX_LEASE_REPLACEMENT_COUNT: u32 = 3;

@@ -1,4 +1,7 @@
 //! The leader moves full packs of inline writes to storage nodes, as an ordinary client.
+//!
+//! The oldest full pack may hold writes of any age, so it stays inline until all members of a storage
+//! group can store it. The writes in later packs are newer than that wait, and need only a quorum.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -30,8 +33,10 @@ impl LogGroup {
                 started_numbers.insert(number);
                 uploads.push(self.upload_pack(&client, number, data));
             }
-            if uploads.is_empty() {
+            if uploads.len() <= 1 {
                 self.inline_admission.lock().has_failed_upload = false;
+            }
+            if uploads.is_empty() {
                 self.inline_commits.notified().await;
             }
             tokio::select! {
@@ -51,8 +56,11 @@ impl LogGroup {
     /// Returns `number` once the pack is stored, or may be tried again.
     async fn upload_pack(&self, client: &Client, number: u64, data: Bytes) -> u64 {
         let group = self.replica.get_group();
-        let result = client.store_pack(group, number, data).await;
-        self.inline_admission.lock().has_failed_upload = result.is_err();
+        let is_oldest = self.replica.read_state().iter_full_packs().next() == Some(number);
+        let result = client.store_pack(group, number, data, is_oldest).await;
+        if !is_oldest || result.is_ok() {
+            self.inline_admission.lock().has_failed_upload = result.is_err();
+        }
         if let Err(error) = result {
             tracing::debug!(%group, number, %error, "cannot store a pack");
             sleep(RETRY_DELAY).await;

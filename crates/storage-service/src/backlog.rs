@@ -5,7 +5,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use piecelog_proto::reclamation::PieceState;
 use piecelog_proto::repair::MAX_PIECES_PER_READ;
 use piecelog_proto::{NodeId, PieceId, RpcError, StorageGroupId};
 use piecelog_storage::PartId;
@@ -14,7 +13,7 @@ use tokio::sync::Notify;
 
 use super::node::{QUERY_TIMEOUT, StorageNode};
 use super::piece_repair::Part;
-use super::reclamation::query_piece_states;
+use super::reclamation::query_needed_pieces;
 use super::remote_decoding::{DecoderFailures, fetch_rebuilt_shards};
 use super::repair::{Deferral, repair_pieces};
 
@@ -155,15 +154,15 @@ impl Backlog {
         pieces.sort_unstable();
         let mut remaining_pieces = Vec::new();
         for pieces in pieces.chunk_by(|left, right| left.group == right.group) {
-            let Ok(states) = query_piece_states(&self.node, pieces, Vec::new()).await else {
+            let Ok(needs) = query_needed_pieces(&self.node, pieces).await else {
                 remaining_pieces.extend(pieces);
                 continue;
             };
-            for (piece, state) in pieces.iter().zip(states) {
-                if state == PieceState::Dead {
-                    self.deferred_pieces.lock().remove(piece);
-                } else {
+            for (piece, is_needed) in pieces.iter().zip(needs) {
+                if is_needed {
                     remaining_pieces.push(*piece);
+                } else {
+                    self.deferred_pieces.lock().remove(piece);
                 }
             }
         }

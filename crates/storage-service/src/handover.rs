@@ -12,7 +12,6 @@ use std::time::Duration;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use piecelog_proto::cluster::StorageGroup;
-use piecelog_proto::reclamation::PieceState;
 use piecelog_proto::repair::{MAX_PIECES_PER_READ, OfferPieces};
 use piecelog_proto::{Epoch, GroupId, NodeId, PieceId, RpcError, StorageGroupId};
 use piecelog_storage::{PartId, Partition};
@@ -21,7 +20,7 @@ use tokio::sync::Notify;
 use super::backlog::RETRY_DELAY_PER_PIECE;
 use super::node::{QUERY_TIMEOUT, StorageNode};
 use super::piece_repair::Part;
-use super::reclamation::query_piece_states;
+use super::reclamation::query_needed_pieces;
 use super::repair::repair_pieces;
 
 /// The longest time for which pieces that cannot be repaired delay the next offers.
@@ -205,8 +204,8 @@ async fn repair_batch(
     key: OfferKey,
     pieces: &[PieceId],
 ) -> Result<usize, RpcError> {
-    let states = query_piece_states(node, pieces, Vec::new()).await?;
-    let needed_pieces = pieces.iter().zip(states).filter(|(_, state)| *state != PieceState::Dead);
+    let needs = query_needed_pieces(node, pieces).await?;
+    let needed_pieces = pieces.iter().zip(needs).filter(|&(_, is_needed)| is_needed);
     let needed_pieces = Vec::from_iter(needed_pieces.map(|(&piece, _)| piece));
     if !needed_pieces.is_empty() {
         let sources = Vec::from_iter(node.offers.sources.lock()[&key.storage_group].clone());

@@ -23,7 +23,7 @@ use piecelog_service::log_activity::EventReceiver;
 use tokio::sync::Mutex as AsyncMutex;
 use tokio::time::{Instant, Interval, MissedTickBehavior, sleep_until};
 
-use self::deletion_gate::DeletionGate;
+use self::deletion_gate::{DeletionGate, keeps_dead_pieces};
 use super::node::{QUERY_TIMEOUT, StorageNode};
 
 /// A piece that was reported unsettled is asked about again after this many `reclamation_interval`s.
@@ -73,6 +73,18 @@ pub async fn query_piece_states(
         "{replica} sent {state_count} states for {piece_count} pieces"
     );
     Ok(states)
+}
+
+/// Returns for each of `pieces` whether a repair must store it. They are as for [`query_piece_states`].
+pub async fn query_needed_pieces(
+    node: &StorageNode,
+    pieces: &[PieceId],
+) -> Result<Vec<bool>, RpcError> {
+    if keeps_dead_pieces(node, pieces[0].group) {
+        return Ok(vec![true; pieces.len()]);
+    }
+    let states = query_piece_states(node, pieces, Vec::new()).await?;
+    Ok(states.into_iter().map(|state| state != PieceState::Dead).collect())
 }
 
 /// Limits the small rounds of all log groups together, so that the requests of a node do not grow

@@ -15,7 +15,7 @@ use piecelog_proto::{ByteRange, Result, format_error};
 
 use super::merge_overlaps;
 use super::window::Window;
-use crate::write::{RecordBuilder, RecordPieces};
+use crate::write::{RecordBuilder, RecordPieces, check_rewrite};
 use crate::{Snapshot, WriteRange};
 
 /// Versions are compared in chunks of this size. Sharing less would not pay for its index entry.
@@ -36,6 +36,9 @@ impl Snapshot {
     /// Reads the ascending and disjoint `ranges`, uploads their data as new pieces, and commits an
     /// image with the same holes. With a `base`, it also commits an image of that older version.
     /// Returns the number of bytes uploaded.
+    ///
+    /// So that the data keeps its redundancy, it fails with `Unavailable` unless every member of a storage
+    /// group stores each piece, or space or the index is nearly exhausted.
     pub async fn commit_image(&self, ranges: &[ByteRange], base: Option<&Self>) -> Result<u64> {
         self.commit_shared_image(ranges, base, Vec::new()).await
     }
@@ -47,6 +50,8 @@ impl Snapshot {
         base: Option<&Self>,
         copies: Vec<ImageCopy>,
     ) -> Result<u64> {
+        let (file, byte_count) = (self.file(), ranges.iter().map(|range| range.len()).sum::<u64>());
+        check_rewrite(&file.session, file.key.group, byte_count.min(self.size()))?;
         let mut builder = self.create_builder();
         let mut windows = self.prefetch_windows(Vec::from(ranges).into_iter(), |window| {
             WriteRange::from_pairs(window.list_slices())

@@ -45,13 +45,26 @@ impl File {
 
 impl Client {
     /// Uploads the `data` of a full pack, so that `group` can discard it. Only nodes may call it.
-    pub async fn store_pack(&self, group: GroupId, pack_number: u64, data: Bytes) -> Result<()> {
+    /// If it `has_old_data`, it fails like [`crate::Snapshot::commit_image`] while a member is unavailable.
+    pub async fn store_pack(
+        &self,
+        group: GroupId,
+        pack_number: u64,
+        data: Bytes,
+        has_old_data: bool,
+    ) -> Result<()> {
         let deadline = self.session.compute_deadline();
         let lease = self.session.leases.acquire_lease(group, deadline).await?;
         // A pack holds the writes of many clients, so it bypasses the per-client `UploadWindow`.
-        let piece =
-            upload_without_permit(&self.session, &lease, data, UploadCause::Write, deadline)
-                .await?;
+        let piece = upload_without_permit(
+            &self.session,
+            &lease,
+            data,
+            UploadCause::Write,
+            has_old_data,
+            deadline,
+        )
+        .await?;
         let build_request =
             |header| StorePack { header, group, pack_number, piece: piece.description };
         lease.send_request(deadline, build_request).await?;

@@ -9,6 +9,7 @@
 //! repetition is a hedge, and needs the client's small budget.
 
 mod attempt;
+pub(crate) mod rewrites;
 mod transport;
 
 use std::future::poll_fn;
@@ -17,7 +18,7 @@ use std::task::Poll;
 use std::time::Duration;
 
 use bytes::Bytes;
-use piecelog_proto::cluster::{ClusterMap, RedundancyScheme};
+use piecelog_proto::cluster::{ClusterMap, MemberSet, RedundancyScheme};
 use piecelog_proto::record::UploadedPiece;
 use piecelog_proto::storage::UploadCause;
 use piecelog_proto::{
@@ -59,8 +60,8 @@ pub(crate) struct DurablePiece {
     _guard: SequenceGuard,
 }
 
-/// Returns at a quorum. An image also waits for the last member unless that fails or is slow, so
-/// that compaction cannot outrun the slowest disk.
+/// Returns at a quorum. An image is a [rewrite](rewrites). Even if a quorum suffices for it, it waits
+/// for the last member unless that fails or is slow, so that compaction cannot outrun the slowest disk.
 pub(crate) async fn upload_piece(
     session: &Session,
     lease: &Arc<Lease>,
@@ -69,7 +70,8 @@ pub(crate) async fn upload_piece(
     deadline: Instant,
 ) -> Result<DurablePiece> {
     let permit = session.upload_window.acquire_permit(data.len(), deadline).await?;
-    let piece = upload_without_permit(session, lease, data, cause, deadline).await?;
+    let is_rewrite = cause == UploadCause::Image;
+    let piece = upload_without_permit(session, lease, data, cause, is_rewrite, deadline).await?;
     permit.record_success();
     Ok(piece)
 }
@@ -80,6 +82,7 @@ pub(super) async fn upload_without_permit(
     lease: &Arc<Lease>,
     data: Bytes,
     cause: UploadCause,
+    is_rewrite: bool,
     deadline: Instant,
 ) -> Result<DurablePiece> {
     let start_time = Instant::now();
@@ -89,6 +92,7 @@ pub(super) async fn upload_without_permit(
         lease,
         data,
         cause,
+        is_rewrite,
         goal: if cause == UploadCause::Image { Progress::Complete } else { Progress::Quorum },
         deadline,
         sequences: SmallVec::new(),
@@ -106,6 +110,7 @@ pub(super) async fn upload_without_permit(
         let group = upload.choose_group(&map, &upload.full_nodes, allow_any_group);
         if let Some(group) = group {
             let timer = upload.start_attempt(&map, group);
+            let timer = timer.ok_or_else(|| rewrites::describe_postponement(group))?;
             if let Some(attempt_index) = upload.wait_for_quorum(timer).await? {
                 return Ok(upload.accept_attempt(attempt_index));
             }
@@ -126,6 +131,7 @@ struct Upload<'a> {
     lease: &'a Arc<Lease>,
     data: Bytes,
     cause: UploadCause,
+    is_rewrite: bool,
     /// The progress at which an attempt is accepted.
     goal: Progress,
     deadline: Instant,
@@ -151,18 +157,28 @@ impl Upload<'_> {
         self.session.placement.lock().choose_group(map, &self.session.peers.lock(), filter)
     }
 
-    fn start_attempt(&mut self, map: &Arc<ClusterMap>, group: StorageGroupId) -> HedgeTimer {
+    /// Returns `None` if the piece is a rewrite that `group` cannot take.
+    fn start_attempt(
+        &mut self,
+        map: &Arc<ClusterMap>,
+        group: StorageGroupId,
+    ) -> Option<HedgeTimer> {
+        let required_members = match self.is_rewrite {
+            true => rewrites::find_required_members(self.session, map, self.lease.group, group)?,
+            false => MemberSet::default(),
+        };
         let sequence_index =
             self.find_or_allocate_sequence((group, map.storage_groups[&group].scheme));
         let sequence = self.sequences[sequence_index].1.sequence;
         let piece = PieceId { group: self.lease.group, lease: self.lease.id, sequence };
         let mut attempt =
             OpenAttempt::new(self.session, map.clone(), group, piece, &self.data, self.cause);
+        attempt.state.require_members(required_members);
         attempt.capability = self.lease.get_upload_capability();
         attempt.is_hedge = !self.attempts.is_empty();
         let timer = HedgeTimer::new(attempt.start_time, self.get_hedge_delay());
         self.attempts.push(attempt);
-        timer
+        Some(timer)
     }
 
     /// Records the state of the connections to `nodes` in the peer table. The last member's response

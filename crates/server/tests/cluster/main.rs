@@ -50,6 +50,7 @@ mod recovery;
 mod rename_order;
 mod replaced_machines;
 mod restricted_tokens;
+mod rewrites;
 mod root_partition;
 mod scale;
 mod security;

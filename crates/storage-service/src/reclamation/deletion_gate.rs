@@ -4,7 +4,7 @@
 //! still refers to the replaced pieces, and would lose old versions with them.
 
 use piecelog_proto::GroupId;
-use piecelog_proto::cluster::NodeState;
+use piecelog_proto::cluster::{NodeInfo, NodeState};
 use piecelog_proto::reclamation::{LogEpoch, WaitForAllVoters};
 use tokio::time::Instant;
 
@@ -42,6 +42,16 @@ impl DeletionGate {
             () = wait_for_shortage => false,
         }
     }
+}
+
+/// Returns whether `node` keeps the dead pieces of `group` for a voter that is absent. A repair must then
+/// copy them too, or each change of members would remove one of their copies.
+pub fn keeps_dead_pieces(node: &StorageNode, group: GroupId) -> bool {
+    let map = node.cluster_router.get_map();
+    let is_absent =
+        |info: &NodeInfo| !info.state.is_lost() && (!info.is_up || info.health.has_hung_log_disk());
+    map.list_voters(group).iter().filter_map(|voter| map.nodes.get(voter)).any(is_absent)
+        && can_keep_dead_data(node)
 }
 
 async fn wait_for_voters(node: &StorageNode, group: GroupId) -> LogEpoch {

@@ -1,7 +1,7 @@
 //! The state machine of one attempt to store a piece. It performs no I/O.
 //!
 //! An attempt covers the members of one group under one epoch, and acknowledgements count only
-//! within it (I8). It succeeds at a [quorum](QuorumRule) (I1).
+//! within it (I8). It succeeds at a [quorum](QuorumRule) (I1), which must include any required members.
 //!
 //! The request for a silent member is *deferred* if the others form a quorum: it is sent only if
 //! another member fails or is slow, and otherwise left to repair. All clients' requests would else
@@ -50,6 +50,7 @@ pub(super) enum Progress {
 pub(super) struct Attempt {
     pub(super) rule: QuorumRule,
     pub(super) epoch: Epoch,
+    required_members: MemberSet,
     slots: SmallVec<[(NodeId, SlotState); 6]>,
 }
 
@@ -62,11 +63,22 @@ impl Attempt {
                 Health::Silent => (node, SlotState::Deferred),
                 _ => (node, SlotState::Due),
             });
-        let mut attempt = Self { rule, epoch: group.current.epoch, slots: slots.collect() };
-        if !rule.is_quorum(attempt.select_slots(SlotState::Due)) {
-            attempt.resume_deferred_requests();
-        }
+        let (epoch, required_members) = (group.current.epoch, MemberSet::default());
+        let mut attempt = Self { rule, epoch, required_members, slots: slots.collect() };
+        attempt.require_members(required_members);
         attempt
+    }
+
+    /// Must precede the first request.
+    pub(super) fn require_members(&mut self, members: MemberSet) {
+        self.required_members = members;
+        if !self.is_quorum(self.select_slots(SlotState::Due)) {
+            self.resume_deferred_requests();
+        }
+    }
+
+    fn is_quorum(&self, members: MemberSet) -> bool {
+        (self.required_members & !members).is_empty() && self.rule.is_quorum(members)
     }
 
     /// Returns the slot of a request that must be sent now.
@@ -116,10 +128,10 @@ impl Attempt {
 
     pub(super) fn get_progress(&self) -> Progress {
         let (durable, pending) = (self.get_durable_slots(), self.select_pending_slots(|_| true));
-        match self.rule.is_quorum(durable) {
+        match self.is_quorum(durable) {
             true if pending == self.select_slots(SlotState::Refused) => Progress::Complete,
             true => Progress::Quorum,
-            false if self.rule.is_quorum(durable | pending) => Progress::Pending,
+            false if self.is_quorum(durable | pending) => Progress::Pending,
             false => Progress::Failed,
         }
     }
@@ -127,7 +139,7 @@ impl Attempt {
     /// Returns whether a quorum needs a pending node that satisfies `predicate`.
     pub(super) fn depends_on(&self, predicate: impl Fn(NodeId) -> bool) -> bool {
         let others = self.select_pending_slots(|node| !predicate(node));
-        !self.rule.is_quorum(self.get_durable_slots() | others)
+        !self.is_quorum(self.get_durable_slots() | others)
     }
 
     /// Returns a member that has stored its part, if the attempt waits only for the other mirror.
@@ -211,6 +223,21 @@ mod tests {
         assert_eq!(record_responses(CODED_GROUP, &[None; 4]), Pending);
         assert_eq!(record_responses(CODED_GROUP, &[None; 5]), Quorum);
         assert_eq!(record_responses(CODED_GROUP, &[None; 6]), Complete);
+    }
+
+    #[test]
+    fn a_required_member_gets_its_request_and_must_acknowledge_it() {
+        for (error, expected) in
+            [(None, Complete), (Some(&RpcError::Overloaded), Pending), (ERROR, Failed)]
+        {
+            let mut attempt = create_attempt(REPLICATED_GROUP, 1);
+            attempt.require_members(MemberSet::from_flags([true; 3]));
+            assert_eq!(take_due_slots(&mut attempt), [0, 1, 2]);
+            (1..3).for_each(|slot| attempt.record_response(slot, attempt.epoch, None));
+            assert_eq!(attempt.get_progress(), Pending);
+            attempt.record_response(0, attempt.epoch, error);
+            assert_eq!(attempt.get_progress(), expected);
+        }
     }
 
     #[test]
