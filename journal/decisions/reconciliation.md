@@ -29,7 +29,7 @@ was not measured at scale. Each group decodes every tree once.
 - A lost version seemed to need no record, because a recovery skips its number. But a survivor keeps its uncommitted entries, whose numbers the majority may have given to other commits.
   The tag then served those bytes (`a_tag_does_not_serve_the_uncommitted_version_of_a_survivor`). Commit times tell the two apart, and the tree hides the number.
 - An old copy of a sole voter would make the root group remove the names of all later files. The first guard required all other recorded voters to be lost, and blocked a recovery during a drain for ever.
-  One lost host is required instead. As a side effect, such a copy no longer serves old versions while any node has a later map.
+  The second required one lost host, and [lost files](../bugs/recovery/old-sole-voter-removes-later-files.md). Now each other host must be lost or answer. As a side effect, such a copy no longer serves old versions while any node has a later map.
 
 ## Found by reading, in the same review
 

@@ -3,13 +3,11 @@
 use std::fmt::Display;
 use std::time::Duration;
 
-use futures::future::join_all;
 use piecelog_client::{Client, ClientOptions, ClusterAccess, Error, Result};
 use piecelog_proto::cluster::{ClusterMap, Endpoint};
-use piecelog_proto::log::GetAppliedIndex;
 use piecelog_proto::membership::{NodeChange, RecoverGroups, RecoveredGroups};
-use piecelog_proto::reconciliation::ReconcileGroup;
-use piecelog_proto::{GroupId, NodeId, RpcError, format_error};
+use piecelog_proto::reconciliation::RepeatDeletions;
+use piecelog_proto::{FileId, GroupId, NodeId, RpcError, format_error};
 use piecelog_rpc::Secret;
 use tokio::time::Instant;
 
@@ -88,22 +86,53 @@ pub async fn rebuild_groups(client: &Client, lost_nodes: &[String]) -> Result<Re
 }
 
 impl Recovery {
-    /// Declares the nodes lost, and waits for the reconciliation of the log groups.
-    pub async fn finish(&self, client: &Client) -> Result<()> {
+    /// Declares the nodes lost, and waits for the reconciliation of all log groups. Returns those that
+    /// have restarted empty because all their voters are lost.
+    pub async fn finish(&self, client: &Client) -> Result<Vec<GroupId>> {
         let steps = async {
             let admin = self.connect_admin(client).await?;
             let client = admin.as_ref().unwrap_or(client);
             for &node in &self.lost_nodes {
                 change_node(client, node, NodeChange::DeclareLost).await?;
             }
-            for group in
-                list_available_groups(client, &client.router().get_map(), &self.groups).await
-            {
+            let map = client.router().fetch_newest_map().await;
+            let mut empty_groups = Vec::from_iter(map.list_log_groups());
+            empty_groups.retain(|group| {
+                !self.groups.contains(group)
+                    && map.list_voters(*group).iter().all(|&voter| map.is_node_lost(voter))
+            });
+            for &group in &empty_groups {
+                self.refound_group(client, group).await?;
+            }
+            for group in map.list_log_groups() {
                 wait_for_reconciliation(client, group).await?;
             }
-            Ok::<_, Error>(())
+            Ok::<_, Error>(empty_groups)
         };
         steps.await.map_err(describe_incomplete_recovery)
+    }
+
+    /// Recovers `group` on the nodes that the root group assigns in place of its lost voters.
+    async fn refound_group(&self, client: &Client, group: GroupId) -> Result<()> {
+        let deadline = compute_deadline(client);
+        let request = RecoverGroups { lost_nodes: self.lost_nodes.clone(), is_root: false };
+        while Instant::now() < deadline {
+            let map = client.router().fetch_newest_map().await;
+            let hosts = map.raft_groups[&group].iter().filter(|&&host| !map.is_node_lost(host));
+            let endpoints = Vec::from_iter(hosts.filter_map(|&host| map.get_endpoint(host)));
+            for endpoint in &endpoints {
+                let result = send_recovery(client, endpoint, &request).await;
+                result.map_err(|error| format_error!(Unavailable, "log group {group}: {error}"))?;
+            }
+            if !endpoints.is_empty() {
+                return Ok(());
+            }
+            tokio::time::sleep(RETRY_DELAY).await;
+        }
+        Err(format_error!(
+            Unavailable,
+            "log group {group} has lost all its voters, and no log node can take it: start one"
+        ))
     }
 
     /// Returns `None` if the token of `client` is still valid.
@@ -119,27 +148,13 @@ impl Recovery {
     }
 }
 
-/// Returns the rebuilt log groups and all others that answer, because an interrupted command may
-/// have rebuilt a group that has regrown since.
-async fn list_available_groups(
-    client: &Client,
-    map: &ClusterMap,
-    rebuilt_groups: &[GroupId],
-) -> Vec<GroupId> {
-    let deadline = Instant::now() + DISCOVERY_DELAY;
-    let probes = map.list_log_groups().map(|group| async move {
-        let request = GetAppliedIndex { group };
-        (rebuilt_groups.contains(&group)
-            || client.router().call_group(group, &request, deadline).await.is_ok())
-        .then_some(group)
-    });
-    join_all(Vec::from_iter(probes)).await.into_iter().flatten().collect()
-}
-
 /// Its duration follows the number of files, so it waits for as long as an attempt runs.
 async fn wait_for_reconciliation(client: &Client, group: GroupId) -> Result<()> {
-    let (router, request) = (client.router(), ReconcileGroup { group });
-    while !router.call_group(GroupId::ROOT, &request, compute_deadline(client)).await? {}
+    let mut next_start = Some(FileId(0));
+    while let Some(start) = next_start {
+        let (request, deadline) = (RepeatDeletions { group, start }, compute_deadline(client));
+        next_start = client.router().call_group(GroupId::ROOT, &request, deadline).await?;
+    }
     Ok(())
 }
 

@@ -154,13 +154,10 @@ impl LogState {
                 self.advance_clock(Clock { now_ms, unix_ms, applied_commit_count })
             }
             Command::RaiseFeatureLevel { level } => {
-                self.context.feature_level = self.context.feature_level.max(level);
+                self.raise_feature_level(level);
             }
             Command::RecoverFromMinority => self.begin_epoch(|_| recovery::LEGACY_SKIP_COUNT),
-            Command::BeginEpoch(skip) => {
-                self.begin_epoch(|next| skip.count_skipped(next));
-                self.reconciliation = ReconciliationPhase::Required;
-            }
+            Command::BeginEpoch(skip) => self.begin_epoch(|next| skip.count_skipped(next)),
             Command::BeginReconciliation { attempt_id } => self.begin_reconciliation(attempt_id),
             Command::ContinueReconciliation { attempt_id, step } => {
                 self.continue_reconciliation(attempt_id, step)?;

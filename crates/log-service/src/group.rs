@@ -55,8 +55,6 @@ pub(super) struct LogGroup {
     /// Every response carries this revision of the tags.
     pub tag_revision: Arc<AtomicU64>,
     pub reconciliation: Arc<ReconciliationFlag>,
-    /// Set once this replica has found that it is no old copy. That can outlast a request.
-    pub lost_host_check: tokio::sync::OnceCell<()>,
 }
 
 impl LogGroup {
@@ -71,7 +69,6 @@ impl LogGroup {
         Self {
             tag_revision,
             reconciliation,
-            lost_host_check: Default::default(),
             context,
             replica,
             leader_state: Mutex::default(),

@@ -7,6 +7,7 @@ use std::time::Duration;
 use piecelog_history::Command;
 use piecelog_proto::reconciliation::{BeginReconciliation, ContinueReconciliation, ReconcileGroup};
 use piecelog_proto::{FileId, GroupId, RpcError};
+use piecelog_service::feature_level::FeatureLevels;
 use tokio::sync::Notify;
 use tokio::time::sleep;
 
@@ -43,12 +44,14 @@ impl GroupRoutes<'_> {
 
 async fn begin_reconciliation(
     group: Arc<LogGroup>,
-    BeginReconciliation { attempt_id, is_root_recovered, .. }: BeginReconciliation,
+    BeginReconciliation { attempt_id, is_root_recovered, hosts, .. }: BeginReconciliation,
 ) -> Result<bool, RpcError> {
     group.replica.wait_for_read_barrier().await?;
-    if group.replica.is_sole_voter() {
-        group.lost_host_check.get_or_try_init(|| group.require_lost_host()).await?;
+    if group.replica.read_state().get_level() < 5 {
+        return Err(RpcError::Refused("the log group is not at feature level 5 yet".into()));
     }
+    // After a comparison with an old copy, the root group would remove the names of all later files.
+    group.replica.require_newest_copy(&hosts).await?;
     if !is_root_recovered && group.replica.read_state().is_reconciled() {
         return Ok(false);
     }
@@ -88,16 +91,5 @@ impl LogGroup {
             }
             self.reconciliation.change.notified().await;
         }
-    }
-
-    /// The map lists the lost hosts of a recovered group until that has grown. Without one, a sole voter
-    /// is an old copy of a replica, and the root group would remove the names of all later files.
-    async fn require_lost_host(&self) -> Result<(), RpcError> {
-        let map = self.context.cluster_router.fetch_newest_map().await;
-        let mut hosts = map.raft_groups.get(&self.replica.get_group()).into_iter().flatten();
-        if hosts.any(|&host| map.is_node_lost(host)) {
-            return Ok(());
-        }
-        Err(RpcError::Refused("the group has one voter, but none of its hosts is lost".into()))
     }
 }

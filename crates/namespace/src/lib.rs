@@ -37,6 +37,7 @@ use piecelog_proto::namespace::{CacheId, ChangeNamespace, EntryKind, HoldFiles, 
 use piecelog_proto::publication::UntaggedFile;
 use piecelog_proto::trash::TrashHistory;
 use piecelog_proto::{FileId, FileKey, GroupId, InodeId, Result, RpcError};
+use rangemap::RangeInclusiveSet;
 use serde::{Deserialize, Serialize};
 
 pub use self::creations::Creation;
@@ -222,6 +223,9 @@ pub struct Namespace {
     /// The log groups that have not been reconciled since the last recovery of the root group.
     #[serde(default)]
     pub unreconciled_groups: BTreeSet<GroupId>,
+    /// The file IDs that lost commands may have given a path, until the reconciliation has listed them.
+    #[serde(default)]
+    unknown_files: RangeInclusiveSet<u64>,
     intents: OrdMap<FileKey, Intent>,
     /// The locations of the creations in `intents`.
     pending_locations: OrdMap<Location, FileKey>,
@@ -247,6 +251,7 @@ impl Namespace {
             trash: Trash::default(),
             tree_removals: OrdMap::new(),
             unreconciled_groups: BTreeSet::new(),
+            unknown_files: RangeInclusiveSet::new(),
             intents: OrdMap::new(),
             pending_locations: OrdMap::new(),
             spare_files: SpareFiles::default(),
@@ -286,25 +291,33 @@ impl Namespace {
         self.intents.range(get_key_range(group))
     }
 
-    /// Acts as if `count` changes had been applied whose results are no longer known, and deletes
-    /// any histories that they created.
+    /// Acts as if `count` changes had been applied whose results are no longer known. Any histories
+    /// that they created are deleted, or from feature level 5 go to the trash.
     pub fn skip_changes(&mut self, count: u64, map: &ClusterMap, feature_level: u32) {
         self.results.skip_results(count);
         // A lost command may have ended them.
         self.tree_removals.clear();
         // A lost command may have given a spare file a path, and a client may have written to it.
-        self.discard_spare_files();
+        let spare_files = self.take_spare_files();
+        match feature_level >= 5 {
+            true => {
+                spare_files.into_iter().for_each(|file| self.record_unknown_files(file, file.id))
+            }
+            false => self.delete_files(spare_files),
+        }
         if !self.tree.begin_command(0, feature_level).is_legacy() {
             self.tree.skip_changes(count);
             self.directory_tags.skip_versions(count);
-            self.renew_intents();
-            self.unreconciled_groups = map.list_log_groups().collect();
             self.record_skipped_versions(count);
         }
         for group in map.list_log_groups() {
             let first_file = self.allocate_files(group, 1);
             let last_id = self.allocate_files(group, count).id;
             self.intents.insert(first_file, Intent::Delete { last_id });
+        }
+        if feature_level >= 5 {
+            self.renew_intents();
+            self.take_over_range_deletions();
         }
     }
 

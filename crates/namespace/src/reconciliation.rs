@@ -9,12 +9,17 @@ use piecelog_proto::{FileId, FileKey, GroupId};
 use serde::{Deserialize, Serialize};
 
 use crate::tree::ChangeContext;
-use crate::{FILE_COUNTER_BITS, Intent, Namespace};
+use crate::{FILE_COUNTER_BITS, Intent, Namespace, get_inode_range};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum ReconciliationCommand {
     /// Restarts the unfinished directory tags, whose holds a log group may have lost.
     Begin,
+    /// Puts `files` into the trash. They are those of the unknown `ids` that have had any content.
+    TrashUnknownFiles {
+        ids: RangeInclusive<FileId>,
+        files: Vec<FileKey>,
+    },
     RecordLostVersions {
         tree: TreeKey,
         files: Vec<FileId>,
@@ -23,6 +28,16 @@ pub enum ReconciliationCommand {
     RemoveLostFiles(Vec<FileKey>),
     /// Removes the group from [`Namespace::unreconciled_groups`].
     Finish(GroupId),
+}
+
+impl Intent {
+    /// Returns the last ID if this intent of `file` deletes the IDs that a recovery has skipped.
+    pub fn find_range_end(&self, file: FileKey) -> Option<FileId> {
+        match *self {
+            Self::Delete { last_id } if last_id > file.id => Some(last_id),
+            _ => None,
+        }
+    }
 }
 
 impl Namespace {
@@ -37,24 +52,45 @@ impl Namespace {
         files.map(|file| (file.id, get_state(file))).collect()
     }
 
-    /// Returns the ascending ranges of the allocated IDs of `group` that have no inode,
-    /// hold or intent. No such file can return. The call visits all files of `group`.
+    /// Returns the first range of IDs of `group` that lost commands may have given a path.
+    pub fn find_unknown_files(&self, group: GroupId) -> Option<RangeInclusive<FileId>> {
+        let (first_id, last_id) = get_inode_range(group).into_inner();
+        let ids = self.unknown_files.overlapping(first_id.0..=last_id.0).next()?;
+        Some(FileId(first_id.0.max(*ids.start()))..=FileId(last_id.0.min(*ids.end())))
+    }
+
+    /// Returns the ascending ranges of the allocated IDs of `group` that have no inode, hold or
+    /// intent, and are not unknown. No such file can return. The call visits all files of `group`.
     pub fn list_deleted_files(&self, group: GroupId) -> Vec<RangeInclusive<FileId>> {
         let base_id = u64::from(group.0) << FILE_COUNTER_BITS;
-        let end_id = base_id + self.allocated_file_counts.get(&group).unwrap_or(&0) + 1;
-        let mut next_id = base_id + 1;
+        let Some(count) = self.allocated_file_counts.get(&group) else { return Vec::new() };
+        let mut live_ids = self.unknown_files.clone();
         let live_files = (self.tree.iter_files(group))
             .chain(self.holds.list_unlinked_files())
-            .chain(self.spare_files.iter_files())
-            .chain(self.intents.keys().copied());
-        let select_id = |file: FileKey| Some(file.id.0).filter(|id| (next_id..end_id).contains(id));
-        let mut live_ids = Vec::from_iter(live_files.filter_map(select_id).chain([end_id]));
-        live_ids.sort_unstable();
-        let gaps = live_ids.into_iter().filter_map(|live_id| {
-            let first_id = std::mem::replace(&mut next_id, live_id + 1);
-            (first_id < live_id).then(|| FileId(first_id)..=FileId(live_id - 1))
-        });
-        gaps.collect()
+            .chain(self.spare_files.iter_files());
+        live_ids.extend(live_files.map(|file| file.id.0..=file.id.0));
+        live_ids.extend(self.list_intents(group).map(|(file, intent)| match intent {
+            Intent::Delete { last_id } => file.id.0..=last_id.0,
+            _ => file.id.0..=file.id.0,
+        }));
+        let allocated_ids = base_id + 1..=base_id + count;
+        live_ids.gaps(&allocated_ids).map(|ids| FileId(*ids.start())..=FileId(*ids.end())).collect()
+    }
+
+    /// Leaves the files whose deletion a recovery has ordered to the reconciliation, which keeps them.
+    pub fn take_over_range_deletions(&mut self) {
+        for (file, intent) in self.intents.clone() {
+            if let Some(last_id) = intent.find_range_end(file) {
+                self.record_unknown_files(file, last_id);
+            }
+        }
+    }
+
+    /// Ends any intent of `first_file`.
+    pub(crate) fn record_unknown_files(&mut self, first_file: FileKey, last_id: FileId) {
+        self.intents.remove(&first_file);
+        self.unknown_files.insert(first_file.id.0..=last_id.0);
+        self.unreconciled_groups.insert(first_file.group);
     }
 
     pub(crate) fn apply_reconciliation_command(
@@ -64,6 +100,16 @@ impl Namespace {
     ) {
         match command {
             ReconciliationCommand::Begin => self.directory_tags.discard_drafts(),
+            ReconciliationCommand::TrashUnknownFiles { ids, files } => {
+                for file in files {
+                    if self.unknown_files.contains(&file.id.0) {
+                        let path = self.trash_unknown_file(file, context);
+                        let detail = "the file has lost its path, and is in the trash".into();
+                        self.audit_loss(path, Some(file.id), detail, context);
+                    }
+                }
+                self.unknown_files.remove(ids.start().0..=ids.end().0);
+            }
             ReconciliationCommand::RecordLostVersions { tree, files } => {
                 if let Some((name, count)) = self.directory_tags.record_lost_files(tree, files) {
                     let detail =
@@ -115,7 +161,10 @@ impl Namespace {
         for (file, mut intent) in self.intents.clone() {
             match &mut intent {
                 // A lost command may have linked the file, and a later one may have deleted it.
-                Intent::Create(_) => intent = Intent::Delete { last_id: file.id },
+                Intent::Create(_) => {
+                    self.record_unknown_files(file, file.id);
+                    continue;
+                }
                 Intent::Trash(request) => request.revision = revision,
                 Intent::Restore(restoration) => restoration.revision = revision,
                 _ => continue,

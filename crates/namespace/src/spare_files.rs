@@ -92,13 +92,13 @@ impl Namespace {
         }
     }
 
-    /// Deletes all spare files, including those that are only ordered.
-    pub(crate) fn discard_spare_files(&mut self) {
+    /// Gives up all spare files, including those that are only ordered. The caller ends their intents.
+    pub(crate) fn take_spare_files(&mut self) -> Vec<FileKey> {
         let orders = self.intents.iter().filter(|(_, intent)| matches!(intent, Intent::Prepare(_)));
         let files =
             Vec::from_iter(orders.map(|(&file, _)| file).chain(self.spare_files.iter_files()));
         self.spare_files = SpareFiles::default();
-        self.delete_files(files);
+        files
     }
 
     pub(crate) fn expire_spare_files(&mut self, unix_ms: u64) {

@@ -459,7 +459,7 @@ fn the_intents_of_a_recovered_root_group_prevail_over_its_lost_commands() {
         fixture.begin_creation(&request)
     });
     let last_lost_revision = fixture.namespace.tree.get_revision() + 999;
-    fixture.namespace.skip_changes(1000, &fixture.map, 4);
+    fixture.namespace.skip_changes(1000, &fixture.map, 5);
 
     let intents = &fixture.namespace.intents;
     assert!(
@@ -468,6 +468,7 @@ fn the_intents_of_a_recovered_root_group_prevail_over_its_lost_commands() {
     assert!(
         matches!(&intents[&restored], Intent::Restore(intent) if intent.revision > last_lost_revision)
     );
-    assert_eq!(intents[&created], Intent::Delete { last_id: created.id });
+    assert_eq!(intents.get(&created), None);
+    assert!(fixture.namespace.find_unknown_files(created.group).unwrap().contains(&created.id));
     assert_ne!(fixture.create_file("/created"), created);
 }

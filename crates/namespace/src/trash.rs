@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use imbl::{OrdMap, OrdSet};
 use piecelog_proto::digest::SetDigest;
-use piecelog_proto::namespace::{EntryKey, Inode, Location, Owner};
+use piecelog_proto::namespace::{EntryKey, EntryKind, Inode, Location, Owner};
 use piecelog_proto::path::{find_lock_file_name, is_temporary_name};
 use piecelog_proto::trash::{
     ListTrash, MAX_TRASH_PAGE_LENGTH, Removal, TrashEntry, TrashHistory, TrashPage, TrashPolicy,
@@ -186,6 +186,29 @@ impl Namespace {
             return;
         }
         policy.all_files |= context.trashes_untagged_file;
+        self.insert_trash_record(file, entry, policy, context);
+    }
+
+    /// Puts a file that has a history but no inode into the trash, and returns its path there. Its
+    /// mode and owner are unknown, so only the superuser may read it.
+    pub(crate) fn trash_unknown_file(&mut self, file: FileKey, context: ChangeContext) -> String {
+        let entry = EntryKey::new(InodeId::ROOT, &format!("recovered-{}", file.id));
+        let inode = Inode::new(file.id.into(), EntryKind::File(file), context.unix_ms);
+        self.tree.insert_removed_file(Inode { mode: 0o600, ..inode }, &entry, context);
+        let retention = self.find_trash_policy(InodeId::ROOT).retention;
+        let retention = retention.max(TrashPolicy::default().retention);
+        self.insert_trash_record(file, &entry, TrashPolicy { retention, all_files: true }, context);
+        self.delete_files([file]);
+        self.tree.build_path(&entry)
+    }
+
+    fn insert_trash_record(
+        &mut self,
+        file: FileKey,
+        entry: &EntryKey,
+        mut policy: TrashPolicy,
+        context: ChangeContext,
+    ) {
         let path = self.tree.build_path(entry);
         let is_current = context.feature_level >= 5;
         let is_staged =

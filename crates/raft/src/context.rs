@@ -47,6 +47,8 @@ pub(crate) struct HostContext {
     pub digest_permit: Arc<Semaphore>,
     pub heartbeat_gaps: Mutex<HeartbeatGaps>,
     pub drivers: RwLock<BTreeMap<GroupId, Arc<DriverHandle>>>,
+    /// The groups that had a replica on the disk at the start, and have been neither opened nor removed.
+    pub loading_groups: Mutex<BTreeSet<GroupId>>,
     /// The time at which an operator last declared each node lost.
     pub lost_nodes: Mutex<BTreeMap<NodeId, Instant>>,
     /// The nodes whose name and address another ID has taken.
@@ -94,6 +96,15 @@ impl HostContext {
                 .lock()
                 .get(&node)
                 .is_some_and(|time| time.elapsed() < DECLARATION_TIMEOUT)
+    }
+
+    /// Fails while [`Self::list_replica_statuses`] omits a stored replica, which would look empty.
+    pub fn require_loaded_groups(&self) -> Result<(), RpcError> {
+        let Some(&group) = self.loading_groups.lock().first() else { return Ok(()) };
+        Err(RpcError::Refused(format!(
+            "node {} is loading its replica of group {group}",
+            self.node
+        )))
     }
 
     pub fn list_replica_statuses(&self) -> Vec<ReplicaStatus> {

@@ -38,6 +38,7 @@ use self::commands::LeaderRequests;
 use self::comparison::StateChecks;
 use self::peers::Peer;
 use self::persistence::PendingWrite;
+pub(crate) use self::reconfiguration::FORCED_TERM_STEP;
 use self::restart::RestartGuard;
 use self::snapshots::SnapshotActivity;
 use crate::agreement::{Agreement, StateDigest};
@@ -198,6 +199,7 @@ impl<S: StateMachine> Driver<S> {
             leadership: watch::Sender::default(),
             agreement: agreement.into(),
             is_sole_voter: false.into(),
+            is_newest_copy: false.into(),
             applied_index: watch::Sender::new(snapshot.position().index),
             fully_logged_index: watch::Sender::default(),
             unapplied_bytes: AtomicUsize::new(0),

@@ -94,6 +94,7 @@ impl RaftHost {
         for group in snapshot_groups {
             logs.entry(group).or_default();
         }
+        let loading_groups = Mutex::new(logs.keys().copied().collect());
         let groups = logs.into_iter().map(|(group, log)| (group, GroupSlot::Stored(log))).collect();
         let context = Arc::new(HostContext {
             loop_environment: environment
@@ -110,6 +111,7 @@ impl RaftHost {
             snapshot_permit: Arc::new(Semaphore::new(1)),
             digest_permit: Arc::new(Semaphore::new(1)),
             drivers: Default::default(),
+            loading_groups,
             lost_nodes: Mutex::default(),
             heartbeat_gaps: Default::default(),
             wiped_nodes: Mutex::default(),
@@ -137,7 +139,8 @@ impl RaftHost {
             responder.respond(Ok((context.node, node_name.clone())));
         });
         router.add_handler(context, |context, GetReplicaStatus {}, _, responder| {
-            responder.respond(Ok(context.list_replica_statuses()));
+            responder
+                .respond(context.require_loaded_groups().map(|()| context.list_replica_statuses()));
         });
         router.add_async_handler(context, HostContext::serve_snapshot_frame);
         router.add_async_handler(context, HostContext::compare_replicas);
@@ -177,6 +180,7 @@ impl RaftHost {
         let (replica, task) =
             start_replica(context, self.0.witness.clone(), group, initial).await?;
         guard.next_slot = Some(GroupSlot::Running(task));
+        context.loading_groups.lock().remove(&group);
         Ok(replica)
     }
 
@@ -197,6 +201,7 @@ impl RaftHost {
         context.snapshots.remove_snapshot(group).await?;
         context.wal.write_update(group, None).await?;
         guard.next_slot = None;
+        context.loading_groups.lock().remove(&group);
         Ok(())
     }
 
@@ -216,6 +221,11 @@ impl RaftHost {
         lost_nodes: &BTreeSet<NodeId>,
     ) -> Result<bool, RpcError> {
         is_chosen_survivor(&self.0.context, group, hosts, lost_nodes).await
+    }
+
+    /// Fails until each replica that was on the disk at the start has been opened or removed.
+    pub fn require_loaded_groups(&self) -> Result<(), RpcError> {
+        self.0.context.require_loaded_groups()
     }
 
     pub fn list_replica_statuses(&self) -> Vec<ReplicaStatus> {

@@ -17,6 +17,7 @@ use crate::context::{DriverHandle, HostContext};
 use crate::driver::Event;
 use crate::requests::{Refusal, RequestQueue, Schedule};
 use crate::state_guard::StateGuard;
+use crate::survivor::require_no_later_voter;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Leadership {
@@ -37,6 +38,9 @@ pub(crate) struct SharedReplica<S: StateMachine> {
     /// Every request reads this field and the next, so they have no lock.
     pub agreement: AtomicCell<Agreement>,
     pub is_sole_voter: AtomicCell<bool>,
+    /// Whether this replica has, since its start, become the sole voter or passed
+    /// [`Replica::require_newest_copy`].
+    pub is_newest_copy: AtomicCell<bool>,
     pub applied_index: watch::Sender<u64>,
     /// An index that all voters that are not lost have logged. A leader updates it while it has receivers.
     pub fully_logged_index: watch::Sender<u64>,
@@ -183,6 +187,17 @@ impl<S: StateMachine> Replica<S> {
     /// Returns whether this node is the only voter, as it is after [`Self::force_sole_voter`].
     pub fn is_sole_voter(&self) -> bool {
         self.0.is_sole_voter.load()
+    }
+
+    /// Fails if this replica is a sole voter, and may be a copy from before the group had grown.
+    /// Each of `hosts` that is not lost must answer. They must be the root group's latest.
+    pub async fn require_newest_copy(&self, hosts: &[NodeId]) -> Result<(), RpcError> {
+        if self.is_sole_voter() && !self.0.is_newest_copy.load() {
+            let term = self.get_leadership().term;
+            require_no_later_voter(&self.0.host, self.0.group, term, hosts).await?;
+            self.0.is_newest_copy.store(true);
+        }
+        Ok(())
     }
 
     /// Returns the applied state. No command is applied while the guard exists.

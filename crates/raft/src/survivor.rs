@@ -4,12 +4,13 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::try_join_all;
 use piecelog_proto::consensus::GetReplicaStatus;
 use piecelog_proto::{GroupId, NodeId, RpcError};
 use tokio::time::Instant;
 
 use crate::context::HostContext;
-use crate::driver::Event;
+use crate::driver::{Event, FORCED_TERM_STEP};
 use crate::message::GetReport;
 use crate::recovery::Report;
 use crate::replica::wait_for_completion;
@@ -48,6 +49,32 @@ pub(crate) async fn is_chosen_survivor(
         }
     }
     Ok(true)
+}
+
+/// Fails unless each other of `hosts` is lost, or reports that it knows no further voter since the
+/// recovery that made this node the sole voter. `term` is this replica's.
+pub(crate) async fn require_no_later_voter(
+    host: &HostContext,
+    group: GroupId,
+    term: u64,
+    hosts: &[NodeId],
+) -> Result<(), RpcError> {
+    let check_peer = async |peer| {
+        let result = fetch_report(host, peer, group).await.map_err(|error| error.to_string());
+        let cause = match result.map(|report| report.membership) {
+            Ok(membership)
+                if membership.position.term + FORCED_TERM_STEP <= term
+                    || membership.members.is_sole_voter(host.node) =>
+            {
+                return Ok(());
+            }
+            Ok(_) => "has a later membership".to_owned(),
+            Err(error) => format!("is not lost, and may have a later state: {error}"),
+        };
+        Err(RpcError::Refused(format!("group {group} has one voter, but node {peer} {cause}")))
+    };
+    let peers = hosts.iter().copied().filter(|&peer| peer != host.node && !host.is_lost(peer));
+    try_join_all(Vec::from_iter(peers.map(check_peer))).await.map(drop)
 }
 
 /// Returns an empty report if `peer` has no state of `group`.

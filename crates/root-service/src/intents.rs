@@ -128,6 +128,8 @@ fn select_intents(
     let groups = state.membership.map.list_log_groups();
     groups
         .flat_map(|group| state.namespace.list_intents(group).take(MAX_RUNNING_INTENTS_PER_GROUP))
+        // From feature level 5, a reconciliation keeps the files that such a deletion would destroy.
+        .filter(|&(&file, intent)| intent.find_range_end(file).is_none())
         .filter(|&(&file, _)| running_files.insert(file))
         .map(|(&file, intent)| (file, intent.clone()))
         .collect()
@@ -154,6 +156,7 @@ async fn execute_intent(
             .await?
         }
         Intent::Delete { last_id } => {
+            service.require_second_voter()?;
             service.hold_captured_file(file).await?;
             let request = DeleteHistories { group: file.group, files: file.id..=last_id };
             context.call_group(file.group, &request).await?;
@@ -164,6 +167,9 @@ async fn execute_intent(
             NamespaceCommand::FinishRelease { file }
         }
         Intent::Trash(request) => {
+            if !request.keeps_untagged {
+                service.require_second_voter()?;
+            }
             service.hold_captured_file(file).await?;
             let is_kept = context.call_group(file.group, &request).await?;
             NamespaceCommand::FinishTrashing { request, is_kept }

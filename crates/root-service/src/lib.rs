@@ -167,6 +167,7 @@ impl RootService {
         self.add_peer_handler(router, Self::release_holds);
         router.add_async_handler(self, Self::get_file_permissions);
         router.add_async_handler(self, Self::reconcile_group);
+        router.add_async_handler(self, Self::repeat_deletions);
         piecelog_service::register_forwarding(router, &self.context);
     }
 
@@ -257,6 +258,17 @@ impl RootService {
             "the only voter of the root group has map version {}, but version {} exists",
             own_map.version, known_map.version
         )))
+    }
+
+    /// Must precede each request that makes a log group give up data. A later recovery may replace the
+    /// state of a sole voter with one that needs the data.
+    fn require_second_voter(&self) -> Result<(), RpcError> {
+        match self.get_any_replica()?.is_sole_voter() {
+            true => {
+                Err(RpcError::Refused("the only voter of the root group deletes nothing".into()))
+            }
+            false => Ok(()),
+        }
     }
 
     /// Like [`Self::get_replica`], but a sole voter first asks all nodes for their maps, once.

@@ -65,6 +65,8 @@ pub enum RootCommand {
     },
     /// Records the timeout of holds that every leader must enforce.
     SetLeaseTimeout(Duration),
+    /// Clears [`RootMachine::must_repeat_deletions`]. Only logs of format 4 have it.
+    FinishRepeatedDeletions,
     /// Applies any `command`, and adds `record` unless that fails.
     Audited {
         record: AuditRecord,
@@ -86,6 +88,9 @@ pub struct RootMachine {
     pub(crate) namespace: Namespace,
     pub membership: Membership,
     pub(crate) tokens: TokenRegistry,
+    /// Set by the migration from format 1 or 2, whose recoveries could revive removed files.
+    #[serde(default)]
+    must_repeat_deletions: bool,
     #[serde(skip)]
     feature_level: u32,
     /// `None` below feature level 3.
@@ -119,6 +124,7 @@ impl RootMachine {
             namespace: Namespace::new(options.max_result_count, founding.unix_ms),
             membership: Membership::new(founding.map.clone()),
             tokens: TokenRegistry::new(founding.unix_ms),
+            must_repeat_deletions: false,
             feature_level: 0,
             lease_timeout: None,
             token_key_digest: None,
@@ -129,17 +135,19 @@ impl RootMachine {
     fn begin_epoch(&mut self, map: Arc<ClusterMap>, id: u64, skip: CounterSkip) {
         let own_count = self.membership.map.epoch.recovery_count;
         self.membership.adopt_map(map);
+        let map = &self.membership.map;
+        let recovery_count = map.epoch.recovery_count.max(own_count) + 1;
+        let epoch_count = recovery_count - own_count;
+        let has_level_5 = self.feature_level.max(map.format_version) >= 5;
+        self.membership.skip_log_groups(if has_level_5 { epoch_count } else { 1 });
         self.publish_format_version();
         (self.tokens, self.token_key_digest) = (TokenRegistry::new(skip.unix_ms), None);
         self.retired_tokens.clear();
         let map = Arc::make_mut(&mut self.membership.map);
-        let recovery_count = map.epoch.recovery_count.max(own_count) + 1;
         map.epoch = ClusterEpoch { id, recovery_count };
         map.revoked_tokens.clear();
         // File IDs have too few bits for `skip`. Any node that has a file of a recovery that this
         // replica has missed also has its map, and URLs and pickles name the epoch.
-        let epoch_count = recovery_count - own_count;
-        self.membership.skip_log_groups(epoch_count);
         let version_count = skip.count_skipped(self.membership.map.version);
         self.skip_lost_commands(version_count, epoch_count * MAX_LOST_COMMAND_COUNT);
     }
@@ -167,14 +175,23 @@ impl RootMachine {
         }
         let level = self.feature_level;
         if level >= MIN_FORMAT_VERSION && level > self.membership.map.format_version {
-            // The recoveries of formats 1 and 2 could revive removed files.
-            if self.membership.map.format_version < 3 {
-                self.namespace.unreconciled_groups.extend(self.membership.map.list_log_groups());
+            self.must_repeat_deletions |= self.membership.map.format_version < 3;
+            if level >= 5 && self.membership.map.format_version < 5 {
+                self.reconcile_earlier_recoveries();
             }
             self.membership.update_map(|map| map.format_version = level);
             // Converted copies of the map lack details, so all nodes must fetch the complete one.
             Arc::make_mut(&mut self.membership.map).skip_versions(0);
         }
+    }
+
+    /// No recovery below feature level 5 was reconciled. Each log group knows of its own.
+    fn reconcile_earlier_recoveries(&mut self) {
+        let map = &self.membership.map;
+        if std::mem::take(&mut self.must_repeat_deletions) || map.epoch.recovery_count > 0 {
+            self.namespace.unreconciled_groups.extend(map.list_log_groups());
+        }
+        self.namespace.take_over_range_deletions();
     }
 
     fn publish_revocations(&mut self) {
@@ -276,6 +293,10 @@ impl StateMachine for RootMachine {
             RootCommand::RecordServedVersion(_) => RootOutput::Done,
             RootCommand::SetLeaseTimeout(timeout) => {
                 self.lease_timeout = Some(timeout);
+                RootOutput::Done
+            }
+            RootCommand::FinishRepeatedDeletions => {
+                self.must_repeat_deletions = false;
                 RootOutput::Done
             }
             RootCommand::RaiseFeatureLevel(level) => {
@@ -386,7 +407,7 @@ mod tests {
     fn two_recoveries_from_one_copy_use_different_log_group_ids() {
         let founding = FoundingRecord { map: create_map(3, 3).into(), unix_ms: 1 };
         let mut copy = RootMachine::new(&founding, &RootOptions::default());
-        copy.apply(RootCommand::RaiseFeatureLevel(MIN_FORMAT_VERSION)).unwrap();
+        copy.apply(RootCommand::RaiseFeatureLevel(5)).unwrap();
         let mut map = copy.membership.map.clone();
         let [first, second] = [1, 2].map(|epoch_id| {
             let (mut machine, skip) = (copy.clone(), CounterSkip { unix_ms: 2, random: 3 });
@@ -395,6 +416,28 @@ mod tests {
             machine.membership.get_next_log_group().unwrap()
         });
         assert!(second.0 >= first.0 + 64, "the next groups are {first} and {second}");
+    }
+
+    #[test]
+    fn a_recovery_at_level_4_is_reconciled_at_level_5() {
+        let map = Arc::new(ClusterMap { format_version: 4, ..create_map(3, 3) });
+        let founding = FoundingRecord { map: map.clone(), unix_ms: 1 };
+        let mut machine = RootMachine::new(&founding, &RootOptions::default());
+        machine.apply(RootCommand::RaiseFeatureLevel(4)).unwrap();
+        let mut unrecovered = machine.clone();
+        let (groups, skip) =
+            (Vec::from_iter(map.list_log_groups()), CounterSkip { unix_ms: 2, random: 3 });
+        machine.apply(RootCommand::BeginEpoch { map, epoch_id: 1, skip }).unwrap();
+        let describe_state = |RootMachine { namespace, .. }: &RootMachine| {
+            assert_eq!(namespace.list_deleted_files(groups[0]), []);
+            let has_unknown_files = namespace.find_unknown_files(groups[0]).is_some();
+            (namespace.count_intents(), namespace.unreconciled_groups.len(), has_unknown_files)
+        };
+        assert_eq!(describe_state(&machine), (groups.len(), 0, false));
+        machine.apply(RootCommand::RaiseFeatureLevel(5)).unwrap();
+        assert_eq!(describe_state(&machine), (0, groups.len(), true));
+        unrecovered.apply(RootCommand::RaiseFeatureLevel(5)).unwrap();
+        assert_eq!(describe_state(&unrecovered), (0, 0, false));
     }
 
     #[test]

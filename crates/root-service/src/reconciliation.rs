@@ -4,6 +4,7 @@
 //! namespace. The two states therefore differ only by the intents, and by what a recovery has lost.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,10 +12,11 @@ use futures::StreamExt;
 use futures::future::try_join_all;
 use futures::stream::FuturesUnordered;
 use piecelog_namespace::{Namespace, NamespaceCommand, ReconciliationCommand};
+use piecelog_proto::cluster::ClusterMap;
 use piecelog_proto::log::DeleteHistories;
 use piecelog_proto::reconciliation::{
     BeginReconciliation, ContinueReconciliation, MAX_STEP_FILE_COUNT, ReconcileGroup,
-    ReconciliationStep,
+    ReconciliationStep, RepeatDeletions,
 };
 use piecelog_proto::{FileId, FileKey, GroupId, RpcError, require};
 use piecelog_raft::Replica;
@@ -40,13 +42,60 @@ struct Attempt<'a> {
 }
 
 impl RootService {
+    pub(super) async fn repeat_deletions(
+        self: Arc<Self>,
+        RepeatDeletions { group, start }: RepeatDeletions,
+    ) -> Result<Option<FileId>, RpcError> {
+        if self.fetch_map_with_group(group).await?.has_format_version(5) {
+            return Ok((!self.reconcile_group(ReconcileGroup { group }).await?).then_some(start));
+        }
+        let namespace = self.read_namespace(Namespace::clone)?;
+        let list_ranges = move || namespace.list_deleted_files(group);
+        let mut ranges = self.context.environment.run_blocking(list_ranges).await;
+        ranges.retain(|files| *files.end() >= start);
+        let next_start = ranges.get(MAX_RUNNING_DELETION_COUNT).map(|files| *files.start());
+        ranges.truncate(MAX_RUNNING_DELETION_COUNT);
+        let result = self.repeat_lost_requests(group, &ranges).await;
+        result.map_err(|error| RpcError::Interrupted(format!("log group {group}: {error}")))?;
+        Ok(next_start)
+    }
+
+    /// Returns the latest map, which must have the log group `group`.
+    async fn fetch_map_with_group(&self, group: GroupId) -> Result<Arc<ClusterMap>, RpcError> {
+        let map = self.query_latest(|state| state.membership.map.clone()).await?;
+        require!(map.list_log_groups().any(|id| id == group), "log group {group} does not exist");
+        Ok(map)
+    }
+
+    /// Repeats the requests that `group` has answered, and may have lost since. A sole voter may repeat
+    /// deletions too, because it has completed none itself.
+    async fn repeat_lost_requests(
+        &self,
+        group: GroupId,
+        deleted_files: &[RangeInclusive<FileId>],
+    ) -> Result<(), RpcError> {
+        self.record_last_rename(group).await?;
+        // Otherwise the leader of the directory tags has yet to send this request in its term.
+        if self.require_second_voter().is_ok() {
+            self.end_trees(group).await?;
+        }
+        for ranges in deleted_files.chunks(MAX_RUNNING_DELETION_COUNT) {
+            let deletions = ranges.iter().cloned().map(|files| async move {
+                self.context.call_group(group, &DeleteHistories { group, files }).await
+            });
+            try_join_all(Vec::from_iter(deletions)).await?;
+        }
+        Ok(())
+    }
+
     pub(super) async fn reconcile_group(
         self: Arc<Self>,
         ReconcileGroup { group }: ReconcileGroup,
     ) -> Result<bool, RpcError> {
         self.get_leading_replica()?;
-        let map = self.query_latest(|state| state.membership.map.clone()).await?;
-        require!(map.list_log_groups().any(|id| id == group), "log group {group} does not exist");
+        if !self.fetch_map_with_group(group).await?.has_format_version(5) {
+            return Err(RpcError::Refused("the cluster does not have format version 5 yet".into()));
+        }
         self.pending_reconciliations.send_modify(|groups| _ = groups.entry(group).or_default());
         let mut groups = self.pending_reconciliations.subscribe();
         let _ = timeout(POLL_TIMEOUT, groups.wait_for(|groups| !groups.contains_key(&group))).await;
@@ -102,19 +151,13 @@ impl Attempt<'_> {
         }
         service.set_reconciliation_error(group, None);
         self.execute_command(ReconciliationCommand::Begin).await?;
+        self.trash_unknown_files().await?;
         let namespace = Arc::new(service.read_namespace(Namespace::clone)?);
         self.restore_holds(&namespace).await?;
         self.restore_files(&namespace).await?;
         self.run_step(ReconciliationStep::PermitDeletions).await?;
-        service.record_last_rename(group).await?;
-        service.end_trees(group).await?;
         let ranges = self.query_copy(&namespace, move |copy| copy.list_deleted_files(group)).await;
-        for ranges in ranges.chunks(MAX_RUNNING_DELETION_COUNT) {
-            let deletions = ranges.iter().cloned().map(|files| async move {
-                service.context.call_group(group, &DeleteHistories { group, files }).await
-            });
-            try_join_all(Vec::from_iter(deletions)).await?;
-        }
+        service.repeat_lost_requests(group, &ranges).await?;
         self.run_step(ReconciliationStep::Finish).await?;
         tracing::info!(%group, "reconciled a log group with the namespace");
         self.execute_command(ReconciliationCommand::Finish(group)).await
@@ -123,11 +166,30 @@ impl Attempt<'_> {
     /// Returns false if the group needs no reconciliation.
     async fn begin_attempt(&self) -> Result<bool, RpcError> {
         let group = self.group;
-        let is_recovered =
-            |state: &RootMachine| state.namespace.unreconciled_groups.contains(&group);
-        let is_root_recovered = self.service.query_latest(is_recovered).await?;
-        let request = BeginReconciliation { group, attempt_id: self.id, is_root_recovered };
+        let build_request = |state: &RootMachine| BeginReconciliation {
+            group,
+            attempt_id: self.id,
+            is_root_recovered: state.namespace.unreconciled_groups.contains(&group),
+            hosts: state.membership.map.raft_groups.get(&group).cloned().unwrap_or_default(),
+        };
+        let request = self.service.query_latest(build_request).await?;
         self.service.context.call_group(group, &request).await
+    }
+
+    async fn trash_unknown_files(&self) -> Result<(), RpcError> {
+        let group = self.group;
+        while let Some(mut ids) =
+            self.service.read_namespace(|namespace| namespace.find_unknown_files(group))?
+        {
+            let files = self.run_step(ReconciliationStep::ListFiles(ids.clone())).await?;
+            if let Some(&last_id) = files.last() {
+                tracing::warn!(%group, file_count = files.len(), "trashing files that have lost their paths");
+                ids = *ids.start()..=last_id;
+            }
+            let files = files.into_iter().map(|id| FileKey { group, id }).collect();
+            self.execute_command(ReconciliationCommand::TrashUnknownFiles { ids, files }).await?;
+        }
+        Ok(())
     }
 
     async fn restore_holds(&self, namespace: &Arc<Namespace>) -> Result<(), RpcError> {

@@ -101,6 +101,7 @@ impl RootService {
         if versions.is_empty() {
             return Ok(());
         }
+        self.require_second_voter()?;
         let trees = versions.iter().cloned().collect();
         self.context.call_group(group, &EndTrees { group, trees }).await
     }

@@ -17,7 +17,9 @@ use piecelog_proto::log::{
 };
 use piecelog_proto::namespace::Lookup;
 use piecelog_proto::quota::{ListAccounts, RequestAllowance, UpdateAccounts};
-use piecelog_proto::reconciliation::{BeginReconciliation, ContinueReconciliation, ReconcileGroup};
+use piecelog_proto::reconciliation::{
+    BeginReconciliation, ContinueReconciliation, ReconcileGroup, RepeatDeletions,
+};
 use piecelog_proto::trash::{DescribeHistories, RestoreHistory, TrashHistory};
 use piecelog_proto::{GroupId, Request, Role, RpcError};
 use piecelog_rpc::Router;
@@ -67,6 +69,7 @@ define_forwardable_requests!(
     ListAccounts,
     Lookup,
     ReconcileGroup,
+    RepeatDeletions,
     RecordRename,
     RenewLease,
     RequestAllowance,

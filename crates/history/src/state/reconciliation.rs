@@ -1,8 +1,8 @@
 //! The log group's part of a [reconciliation](piecelog_proto::reconciliation).
 
 use piecelog_proto::directory_tags::TaggedContent;
-use piecelog_proto::reconciliation::{FileState, ReconciliationStep};
-use piecelog_proto::{FileId, Result, RpcError, format_error};
+use piecelog_proto::reconciliation::{FileState, MAX_STEP_FILE_COUNT, ReconciliationStep};
+use piecelog_proto::{FileId, Result, RpcError, Version, format_error};
 use serde::{Deserialize, Serialize};
 
 use super::LogState;
@@ -22,6 +22,14 @@ impl LogState {
     #[inline]
     pub fn is_reconciled(&self) -> bool {
         self.reconciliation == ReconciliationPhase::Complete
+    }
+
+    pub(super) fn raise_feature_level(&mut self, level: u32) {
+        // No recovery at a lower level was reconciled.
+        if level >= 5 && !self.context.has_feature_level(5) && self.has_been_recovered() {
+            self.reconciliation = ReconciliationPhase::Required;
+        }
+        self.context.feature_level = self.context.feature_level.max(level);
     }
 
     /// Defers the commands of the root group, which would race with the reconciliation, or release
@@ -52,7 +60,7 @@ impl LogState {
         ))
     }
 
-    /// Returns the part of `step` that has an effect, if any, and the files that it cannot restore.
+    /// Returns the part of `step` that has an effect, if any, and the files that it lists or cannot restore.
     pub fn plan_reconciliation_step(
         &self,
         attempt_id: u64,
@@ -68,6 +76,13 @@ impl LogState {
             is_equal == Some(false)
         };
         let has_effect = match &mut step {
+            ReconciliationStep::ListFiles(ids) => {
+                let files = self.files.range(ids.clone()).filter(|(_, file)| {
+                    let status = file.get_status();
+                    !file.is_deleted && (status.version > Version(0) || status.size > 0)
+                });
+                return Ok((None, files.map(|(id, _)| id).take(MAX_STEP_FILE_COUNT).collect()));
+            }
             ReconciliationStep::RestoreHolds { tree, contents } => {
                 let has_ended = self.tree_holds.ended_trees.contains(&tree.0);
                 contents.retain(|&(id, content)| {
@@ -104,7 +119,11 @@ impl LogState {
 
     pub(super) fn begin_reconciliation(&mut self, attempt_id: u64) {
         self.reconciliation = ReconciliationPhase::Restoring(attempt_id);
-        // They may have been granted for other limits or usage.
+        self.revoke_allowances();
+    }
+
+    /// They may have been granted for other limits or usage.
+    pub(super) fn revoke_allowances(&mut self) {
         for (directory, _) in self.list_accounts() {
             self.context.accounts.update_account(directory, |account| account.allowance_bytes = 0);
         }
@@ -135,7 +154,7 @@ impl LogState {
                 self.reconciliation = ReconciliationPhase::Deleting(attempt_id);
             }
             Some(ReconciliationStep::Finish) => self.reconciliation = ReconciliationPhase::Complete,
-            None => {}
+            Some(ReconciliationStep::ListFiles(_)) | None => {}
         }
         Ok(())
     }

@@ -5,6 +5,7 @@ use piecelog_proto::cluster::CounterSkip;
 use piecelog_proto::log::{Change, VersionSelector};
 use piecelog_proto::publication::{DiffVersions, ListVersions};
 use piecelog_proto::reconciliation::ReconciliationStep;
+use piecelog_proto::trash::TrashHistory;
 use piecelog_proto::{ByteRange, ErrorKind, RpcError, Version};
 
 use crate::harness::*;
@@ -105,4 +106,22 @@ fn nothing_expires_or_is_deleted_until_the_holds_are_restored() {
     harness.apply(Command::EndTrees { trees: 7..=7 }).unwrap();
     harness.expire_history();
     assert_eq!(harness.state.get_status().live_piece_count, 0);
+}
+
+#[test]
+fn a_recovery_at_level_4_is_reconciled_at_level_5() {
+    for is_recovered in [false, true] {
+        let mut harness = Harness::at_first_feature_level(Default::default());
+        harness.apply(Command::RaiseFeatureLevel { level: 4 }).unwrap();
+        let request =
+            TrashHistory { file: FILE, revision: 1, keeps_untagged: true, is_replaced: false };
+        harness.apply(Command::TrashFile(request)).unwrap();
+        if is_recovered {
+            harness.apply(Command::BeginEpoch(CounterSkip { unix_ms: 0, random: 7 })).unwrap();
+        }
+        assert!(harness.state.is_reconciled());
+        assert_eq!(harness.state.get_file_status(FILE.id).is_ok(), is_recovered);
+        harness.raise_feature_level();
+        assert_eq!(harness.state.is_reconciled(), !is_recovered);
+    }
 }

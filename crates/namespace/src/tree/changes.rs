@@ -259,6 +259,18 @@ impl DirectoryTree {
         self.store_record(InodeRecord { inode, entry: None, rename_revision });
     }
 
+    /// Adds the inode of a file as if it had lost `entry`.
+    pub(crate) fn insert_removed_file(
+        &mut self,
+        inode: Inode,
+        entry: &EntryKey,
+        context: ChangeContext,
+    ) {
+        self.insert_inode(inode, context);
+        self.former_entries.insert(inode.id, self.build_former_entry(entry, context.feature_level));
+        self.advance_revision(context);
+    }
+
     /// Removes an inode that has no entry, if it exists.
     pub(crate) fn discard_inode(&mut self, id: InodeId) {
         self.details.remove(&id);

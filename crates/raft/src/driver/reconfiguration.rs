@@ -11,7 +11,7 @@ use crate::log::LogEntry;
 use crate::membership::{MembershipChange, MembershipCommand};
 
 /// Exceeds the number of elections that a forced survivor can have missed.
-const FORCED_TERM_STEP: u64 = 1_000_000;
+pub(crate) const FORCED_TERM_STEP: u64 = 1_000_000;
 
 pub(super) struct VoterChange {
     voters: Vec<NodeId>,
@@ -152,6 +152,7 @@ impl<S: StateMachine> Driver<S> {
         ]);
         raft.raft_log.commit_to(last_index + 2);
         self.restart.recovery = None;
+        self.replica.is_newest_copy.store(true);
         self.discard_conflicts();
         self.expire_leader_timeout();
         Ok(term)

@@ -79,6 +79,7 @@ impl<S: StateMachine> LeaderDuties<S> {
 
     async fn execute_pending_change(&self, term: u64) -> Result<(), RpcError> {
         let GroupAssignment { hosts, change, .. } = self.fetch_assignment().await?;
+        self.replica.require_newest_copy(&hosts).await?;
         self.check_descent(&hosts).await?;
         let wait_until_superseded = async {
             loop {

@@ -26,6 +26,7 @@ impl ReplicaManager {
         self: Arc<Self>,
         request: RecoverGroups,
     ) -> Result<RecoveredGroups, RpcError> {
+        self.host.require_loaded_groups()?;
         let map = self.context.cluster_router.fetch_newest_map().await;
         let checks = request.lost_nodes.iter().map(|&node| self.context.require_unreachable(node));
         join_all(checks).await.into_iter().collect::<Result<(), _>>()?;
@@ -64,8 +65,9 @@ impl ReplicaManager {
         Ok(result)
     }
 
-    /// A copy of this node's disk may predate one of its log groups. If the node is the first of a
-    /// surviving minority and no host has any state of the group, it continues from the founding state.
+    /// A copy of this node's disk may predate one of its log groups, or the node may replace one of
+    /// voters that are all lost. If it is the first surviving host of a group without a majority, and no
+    /// host has any state of the group, it continues from the founding state.
     /// Fails with `StaleMap`, which the caller retries, until each such replica is in that state.
     async fn refound_empty_groups(
         &self,
@@ -76,7 +78,7 @@ impl ReplicaManager {
         for group in map.list_log_groups() {
             let (voters, node) = (map.list_voters(group), self.context.node_id);
             let is_survivor = |node: &&NodeId| !lost_nodes.contains(node);
-            if voters.iter().find(is_survivor) != Some(&node)
+            if map.raft_groups[&group].iter().find(is_survivor) != Some(&node)
                 || voters.iter().filter(is_survivor).count() >= compute_majority(voters.len())
                 || statuses.iter().any(|status| status.group == group && status.last_index > 0)
             {
@@ -88,7 +90,11 @@ impl ReplicaManager {
                 is_empty &= fetch_replica_status(&self.context, host, group).await?.last_index == 0;
             }
             if is_empty {
-                self.groups_to_refound.lock().insert(group, voters.to_vec());
+                let mut founders = voters.to_vec();
+                if !founders.contains(&node) {
+                    founders[0] = node;
+                }
+                self.groups_to_refound.lock().insert(group, founders);
                 result = Err(RpcError::StaleMap);
             }
         }

@@ -145,6 +145,10 @@ fn a_root_survivor_that_missed_the_addition_of_a_group_keeps_the_group() {
         cluster.start_nodes(0..3).await;
         let client = cluster.connect_client().await;
         assert!(cluster.recover_groups(&client, &lost_nodes).await.contains(&GroupId::ROOT));
+        let client = cluster.connect_client().await;
+        let entries = client.list_trash("/").await.unwrap();
+        assert!(entries.iter().any(|entry| entry.removal.file.group == GroupId(4)));
+        client.empty_trash("/").await.unwrap();
         verify_groups(cluster, 5).await;
     });
 }

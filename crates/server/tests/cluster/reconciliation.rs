@@ -6,6 +6,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use piecelog_client::{Client, QuotaLimits, VersionSelector};
 use piecelog_proto::membership::{NodeChange, RecoverGroups};
+use piecelog_proto::trash::TrashPolicy;
 use piecelog_proto::{ErrorKind, GroupId, NodeId};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -171,13 +172,15 @@ fn a_reconciliation_survives_a_power_loss_at_each_step() {
                 result.unwrap();
             }
             let lost_nodes = rebuild_log_group(cluster, client, &hosts).await;
-            change_node(client, lost_nodes[0], NodeChange::DeclareLost).await.unwrap();
             sleep(Duration::from_millis(delay_ms)).await;
             let stopped_hosts = &stopped_hosts[..if group == LOG_GROUP { 1 } else { 3 }];
             stopped_hosts.iter().for_each(|&index| cluster.cut_power(index));
             cluster.start_nodes(stopped_hosts.to_vec()).await;
 
             let client = &cluster.connect_client().await;
+            for node in lost_nodes {
+                change_node(client, node, NodeChange::DeclareLost).await.unwrap();
+            }
             sleep(Duration::from_secs(30)).await;
             assert_eq!(count_lost_files(client, "/run").await, [1]);
             assert_eq!(list_names(client, "/run").await, [""; 0]);
@@ -367,9 +370,8 @@ fn an_old_copy_of_a_sole_voter_is_not_reconciled() {
     });
 }
 
-/// Known issue: the loss of a later voter makes the copy look like the survivor of a recovery.
+/// The loss of a later voter makes the copy look like the survivor of a recovery.
 #[test]
-#[should_panic(expected = "the copy has removed a later file")]
 fn an_old_copy_of_a_sole_voter_removes_no_file_while_a_later_voter_is_lost() {
     run_scenario(async |cluster, client| {
         let hosts = list_host_indexes(cluster, LOG_GROUP);
@@ -389,6 +391,14 @@ fn an_old_copy_of_a_sole_voter_removes_no_file_while_a_later_voter_is_lost() {
         cluster.start_nodes([hosts[0]]).await;
         sleep(Duration::from_secs(30)).await;
         assert_eq!(list_names(client, "/").await, ["later"], "the copy has removed a later file");
+        let replicas = cluster.list_replicas(client, hosts[0]).await;
+        assert_eq!(replicas.iter().map(|replica| replica.voters.len()).max(), Some(1));
+
+        let lost_nodes = list_node_ids(cluster, &hosts[..1]);
+        cluster.wipe_node(hosts[0]);
+        cluster.start_nodes([hosts[2]]).await;
+        assert_eq!(cluster.recover_groups(client, &lost_nodes).await, [LOG_GROUP]);
+        assert_eq!(read_path(&cluster.connect_client().await, "/later").await.unwrap(), "new");
     });
 }
 
@@ -420,6 +430,83 @@ fn an_old_copy_of_a_sole_root_voter_hides_no_file() {
         cluster.cut_power(hosts[0]);
         cluster.start_nodes(later_hosts.into_iter().filter(|&index| index != hosts[0])).await;
         assert_eq!(read_path(&cluster.connect_client().await, "/file").await.unwrap(), "old");
+    });
+}
+
+#[test]
+fn a_root_recovery_puts_the_files_that_it_does_not_know_into_the_trash() {
+    run_scenario(async |cluster, client| {
+        write_text(client, "/replaced", "old").await;
+        // They need several steps.
+        let texts = BTreeSet::from_iter((0..600).map(|index| index.to_string()));
+        let client = &roll_back_group(cluster, GroupId::ROOT, async {
+            let write_file = async |text| write_text(client, &format!("/run/{text}"), text).await;
+            join_all(texts.iter().map(String::as_str).map(write_file)).await;
+            client.rename("/run/0", "/replaced", true).await.unwrap();
+            write_text(client, "/removed", "removed").await;
+            client.remove("/removed").await.unwrap();
+        })
+        .await;
+        assert_eq!(list_names(client, "/").await, [""; 0]);
+        let (entries, loss_records) =
+            (client.list_trash("/").await.unwrap(), list_loss_records(client).await);
+        let mut restored_texts = BTreeSet::new();
+        for entry in entries {
+            assert!(loss_records.contains(&entry.path), "{entry:?} has no audit record");
+            client.restore_from_trash(&entry.path, None, None).await.unwrap();
+            restored_texts.insert(read_path(client, &entry.path).await.unwrap());
+            assert_eq!(client.lookup_entry(&entry.path, false).await.unwrap().mode, 0o600);
+        }
+        assert_eq!(restored_texts, texts);
+    });
+}
+
+/// The survivor has missed the restoration of a file, whose time in the trash then ends.
+#[test]
+fn the_only_voter_of_the_root_group_deletes_nothing() {
+    run_scenario(async |cluster, client| {
+        let policy = TrashPolicy { retention: Duration::from_secs(60), all_files: true };
+        client.set_trash_policy("/", Some(policy)).await.unwrap();
+        write_text(client, "/restored", "old").await;
+        client.remove("/restored").await.unwrap();
+        sleep(Duration::from_secs(2)).await;
+        let hosts = list_host_indexes(cluster, GroupId::ROOT);
+        cluster.cut_power(hosts[0]);
+        client.restore_from_trash("/restored", None, None).await.unwrap();
+        write_text(client, "/created", "new").await;
+        let lost_nodes = list_node_ids(cluster, &hosts[1..]);
+        hosts[1..].iter().for_each(|&index| cluster.wipe_node(index));
+        cluster.start_nodes([hosts[0]]).await;
+        let recovery = piecelog_admin::rebuild_groups(client, &lost_nodes).await.unwrap();
+        cluster.configs.client.token = recovery.admin_token.clone().unwrap();
+
+        let admin = &cluster.connect_client().await;
+        sleep(Duration::from_secs(120)).await;
+        assert_eq!(admin.list_trash("/restored").await.unwrap(), []);
+        assert_eq!(count_stored_files(admin).await, 2);
+        recovery.finish(client).await.unwrap();
+        wait_for_stored_file_count(admin, 1).await;
+    });
+}
+
+#[test]
+fn a_log_group_without_a_survivor_restarts_empty() {
+    run_scenario(async |cluster, client| {
+        write_text(client, "/run/lost", "old").await;
+        let limits = QuotaLimits { max_bytes: Some(10), max_files: None };
+        client.set_quota("/run", limits).await.unwrap();
+        let hosts = list_host_indexes(cluster, LOG_GROUP);
+        let lost_nodes = list_node_ids(cluster, &hosts);
+        hosts.iter().for_each(|&index| cluster.wipe_node(index));
+        let recovery = piecelog_admin::rebuild_groups(client, &lost_nodes).await.unwrap();
+        assert_eq!(recovery.finish(client).await.unwrap(), [LOG_GROUP]);
+
+        let client = &cluster.connect_client().await;
+        assert_eq!(list_names(client, "/run").await, [""; 0]);
+        assert_eq!(list_loss_records(client).await, ["/run/lost"]);
+        write_text(client, "/run/created", "new").await;
+        assert_eq!(client.list_quotas("/").await.unwrap()[0].used_bytes, 3);
+        wait_until_fully_redundant(client).await;
     });
 }
 

@@ -5,8 +5,10 @@ use std::time::Duration;
 use piecelog_admin::list_tokens;
 use piecelog_client::Client;
 use piecelog_proto::{ErrorKind, Role};
+use piecelog_sim_platform::DirectoryFault;
 use tokio::time::sleep;
 
+use crate::directory_tags::{read_path, write_text};
 use crate::fixture::{
     TestCluster, assign_roles, create_spec, read_text, run_cluster, run_unstarted,
     wait_until_resolved,
@@ -50,6 +52,41 @@ fn an_outdated_survivor_loses_only_what_it_missed_and_reuses_no_id() {
         assert_eq!(old_handle.append("stale".into()).await.unwrap_err().kind, ErrorKind::Fenced);
         cluster.cut_power(0);
     });
+}
+
+#[test]
+fn a_recovery_waits_for_a_survivor_that_is_loading_its_replicas() {
+    for [older, newer] in [[0, 1], [1, 0]] {
+        let mut spec = create_spec(8);
+        assign_roles(&mut spec, 5);
+        spec.settings.log_replicas = 5;
+        run_unstarted(1, spec, async |cluster| {
+            cluster.start_nodes(0..8).await;
+            cluster.wait_until_ready().await;
+            let client = cluster.connect_client().await;
+            cluster.cut_power(older);
+            write_text(&client, "/later", "new").await;
+            sleep(Duration::from_secs(2)).await;
+            let lost_nodes = list_node_ids(cluster, &[2, 3, 4]);
+            (2..5).for_each(|index| cluster.wipe_node(index));
+            cluster.cut_power(newer);
+            let disk = cluster.machines[newer].disk().clone();
+            let mut paths = disk.list_files().into_iter().map(|(path, _)| path);
+            let snapshot = paths.find(|path| path.ends_with("snapshots/0.snapshot")).unwrap();
+            let directory = snapshot.parent().unwrap().to_owned();
+            disk.set_directory_fault(Some((directory, DirectoryFault::HungReads)));
+            cluster.start_nodes([older, newer]).await;
+
+            let finish_loading = async {
+                sleep(Duration::from_secs(20)).await;
+                disk.set_directory_fault(None);
+            };
+            let (groups, ()) =
+                tokio::join!(cluster.recover_groups(&client, &lost_nodes), finish_loading);
+            assert_eq!(groups.len(), 9);
+            assert_eq!(read_path(&cluster.connect_client().await, "/later").await.unwrap(), "new");
+        });
+    }
 }
 
 #[test]

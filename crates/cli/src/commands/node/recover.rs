@@ -38,11 +38,16 @@ impl RecoverCommand {
         // The token is printed first, because a repetition of the command needs it.
         let report = json!({ "recovered_groups": groups, "admin_token": token });
         options.print_change(&report, token.map_or("", |token| token.as_str()));
-        recovery.finish(client).await?;
+        for group in recovery.finish(client).await? {
+            print_message(format_args!(
+                "Log group {group} had no survivor, so its files are lost."
+            ));
+        }
         print_message(
             "Start replacements for the lost nodes, and then run `piecelog fsck`. A rebuilt group \
-             accepts writes once a second node has copied it. `piecelog audit` names the lost files \
-             and the directory tags that have lost some.",
+             accepts writes once a second node has copied it. `piecelog audit` names the lost files, \
+             the directory tags that have lost some, and the files that are in the trash because \
+             their paths are lost.",
         );
         Ok(())
     }
