@@ -7,8 +7,8 @@ use std::time::Duration;
 use anyhow::Result;
 use clap::{Args, Parser};
 use piecelog_client::{
-    Client, ClientOptions, Environment, describe_current_process, find_config_path, get_host_name,
-    load_config,
+    Client, ClientOptions, Environment, Snapshot, describe_current_process, find_config_path,
+    get_host_name, load_config,
 };
 pub use piecelog_proto::duration::parse_duration;
 pub use piecelog_proto::size::parse_size;
@@ -95,6 +95,22 @@ impl GlobalOptions {
 /// Returns the last component of `path`, including any selector.
 pub fn get_file_name(path: &str) -> &str {
     path.rsplit('/').find(|component| !component.is_empty()).unwrap_or_default()
+}
+
+/// Returns `path`, which has opened `snapshot`, without its selector. An entry may have `@` in its name.
+pub async fn remove_selector<'a>(
+    client: &Client,
+    path: &'a str,
+    snapshot: &Snapshot,
+    allow_stale: bool,
+) -> &'a str {
+    let Some((prefix, _)) = path.rsplit_once('@') else { return path };
+    let inode = client.lookup_entry(prefix, allow_stale).await;
+    if inode.is_ok_and(|inode| inode.get_file() == Some(snapshot.file().key())) {
+        prefix
+    } else {
+        path
+    }
 }
 
 /// Returns `target`, followed by the name of `source` if a final slash makes it a directory.

@@ -11,10 +11,13 @@ use clap::Args;
 use futures::TryStreamExt;
 use indicatif::ProgressBar;
 use piecelog_client::{Bytes, Client, Snapshot};
+use piecelog_proto::namespace::{ACCESS_ACL_NAME, MAX_EXTENDED_ATTRIBUTE_BYTES};
+use rustix::fs::{XattrFlags, fremovexattr, fsetxattr, getxattr};
+use rustix::io::Errno;
 use serde_json::json;
 use tokio::sync::mpsc;
 
-use crate::arguments::{GlobalOptions, get_file_name, parse_size};
+use crate::arguments::{GlobalOptions, get_file_name, parse_size, remove_selector};
 use crate::output::{OutputClosed, convert_stdout_error, print_message};
 use crate::process::listen_for_termination;
 use crate::progress::create_progress_bar;
@@ -104,7 +107,8 @@ impl GetCommand {
             create_dir_all(&local).with_context(|| format!("cannot create directory {local:?}"))?;
         }
         if local.is_dir() {
-            local.push(get_file_name(&source.path));
+            let path = remove_selector(client, &source.path, &snapshot, source.allow_stale).await;
+            local.push(get_file_name(path));
         }
         // Dropping the download deletes its temporary file.
         tokio::select! {
@@ -136,13 +140,11 @@ async fn download_snapshot(snapshot: &Snapshot, path: &Path) -> Result<()> {
     let mut builder = tempfile::Builder::new();
     let temporary = builder
         .prefix(".piecelog-")
-        .permissions(
-            replaced.as_ref().map_or(Permissions::from_mode(0o666), get_access_permissions),
-        )
+        .permissions(Permissions::from_mode(if replaced.is_some() { 0o600 } else { 0o666 }))
         .tempfile_in(directory)?;
     let output = temporary.as_file().try_clone()?;
     if let Some(replaced) = &replaced {
-        copy_owner_and_permissions(replaced, &output);
+        copy_owner_and_permissions(&path, replaced, &output)?;
     }
     output.set_len(snapshot.size())?;
     copy_range(snapshot, 0, snapshot.size(), output, write_sparse).await??;
@@ -151,17 +153,28 @@ async fn download_snapshot(snapshot: &Snapshot, path: &Path) -> Result<()> {
     Ok(File::open(directory)?.sync_all()?)
 }
 
-/// Omits the setuid and setgid bits, which were granted to the former content.
-fn get_access_permissions(metadata: &Metadata) -> Permissions {
-    Permissions::from_mode(metadata.mode() & 0o777)
-}
-
-/// Copies as much as the user's privileges and the file system permit. `output` was created with
-/// the same permissions, minus the umask.
-fn copy_owner_and_permissions(replaced: &Metadata, output: &File) {
+/// Copies as much as the user's privileges and the file system permit, and grants no further access.
+fn copy_owner_and_permissions(path: &Path, replaced: &Metadata, output: &File) -> Result<()> {
+    // The setuid and setgid bits were granted to the former content.
+    let mut mode = replaced.mode() & 0o777;
     let _ = fchown(output, None, Some(replaced.gid()));
-    let _ = output.set_permissions(get_access_permissions(replaced));
+    let mut acl = vec![0; MAX_EXTENDED_ATTRIBUTE_BYTES];
+    let result = match getxattr(path, ACCESS_ACL_NAME, &mut acl[..]) {
+        Ok(length) => fsetxattr(output, ACCESS_ACL_NAME, &acl[..length], XattrFlags::empty()),
+        // The output may have inherited a default ACL.
+        Err(Errno::NODATA) => fremovexattr(output, ACCESS_ACL_NAME)
+            .or_else(|error| if error == Errno::NODATA { Ok(()) } else { Err(error) }),
+        Err(Errno::NOTSUP) => Ok(()),
+        Err(error) => Err(error),
+    };
+    result.context("cannot copy the ACL of the replaced file")?;
+    if output.metadata()?.gid() != replaced.gid() {
+        // The members of the new group had the permissions of the others.
+        mode &= !0o070 | (mode & 0o007) << 3;
+    }
+    let _ = output.set_permissions(Permissions::from_mode(mode));
     let _ = fchown(output, Some(replaced.uid()), None);
+    Ok(())
 }
 
 /// Leaves a hole instead of a chunk of zeros.

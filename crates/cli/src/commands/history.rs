@@ -7,7 +7,7 @@ use serde_json::json;
 
 use super::settings::RetentionArguments;
 use super::trees::{clone_tree, diff_tree, find_tagged_directory, restore_tree};
-use crate::arguments::{GlobalOptions, resolve_target};
+use crate::arguments::{GlobalOptions, remove_selector, resolve_target};
 use crate::exit_code::UsageError;
 use crate::output::{format_size, format_table, format_time, print_message};
 
@@ -114,15 +114,7 @@ impl CloneCommand {
             return clone_tree(&tree, &self.source, &self.target, options).await;
         }
         let source = client.pin(&self.source).await?;
-        // A selector is not part of the source's name.
-        let path = match self.source.rsplit_once('@') {
-            Some((path, _))
-                if client.open(path).await.is_ok_and(|file| file.key() == source.file().key()) =>
-            {
-                path
-            }
-            _ => &self.source,
-        };
+        let path = remove_selector(client, &self.source, &source, false).await;
         let target = resolve_target(path, &self.target);
         source.file().clone_to(&target, VersionSelector::Number(source.version())).await?;
         options.print_change(&json!({ "source": self.source, "target": target }), "");

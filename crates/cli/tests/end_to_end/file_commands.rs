@@ -138,7 +138,7 @@ fn put_and_get_replace_whole_files() {
     }
     fs::create_dir(&directory).unwrap();
     cli.run(&format!("get /run/input@2 {directory}"));
-    assert_bytes_equal(&fs::read(format!("{directory}/input@2")).unwrap(), &contents[1]);
+    assert_bytes_equal(&fs::read(format!("{directory}/input")).unwrap(), &contents[1]);
 }
 
 #[test]

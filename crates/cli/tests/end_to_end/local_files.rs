@@ -83,3 +83,40 @@ fn get_replaces_a_file_although_fchmod_fails() {
     run_script(&cluster, "LD_PRELOAD=./fchmod.so \"$0\" get /file copy").success().stderr("");
     assert_eq!(fs::read(cluster.get_local_path("copy")).unwrap(), b"new");
 }
+
+#[test]
+fn get_keeps_the_acl_of_the_replaced_file_and_inherits_none() {
+    use piecelog_proto::namespace::{ACCESS_ACL_NAME, DEFAULT_ACL_NAME};
+    use rustix::fs::{XattrFlags, getxattr, setxattr};
+
+    let cluster = TestCluster::start();
+    cluster.cli.run_with_input("put - /file", "new");
+    // The tag and the permissions of the owner, a named user, the group, the mask and the others.
+    let entries = [(1, 6, !0), (2, 6, 1500), (4, 0, !0), (16, 6, !0), (32, 0, !0)];
+    let words = entries.iter().flat_map(|&(tag, permissions, id)| [tag | permissions << 16, id]);
+    let acl = Vec::from_iter([2].into_iter().chain(words).flat_map(u32::to_le_bytes));
+    run_script(&cluster, "mkdir output && touch output/shared output/private").success();
+    let path = |name: &str| cluster.get_local_path(&format!("output/{name}"));
+    setxattr(path("shared"), ACCESS_ACL_NAME, &acl, XattrFlags::empty()).unwrap();
+    setxattr(path(""), DEFAULT_ACL_NAME, &acl, XattrFlags::empty()).unwrap();
+    for (name, expected) in [("shared", Some(&acl[..])), ("private", None)] {
+        cluster.cli.run(&format!("get /file {}", path(name)));
+        let mut buffer = [0; 256];
+        let length = getxattr(path(name), ACCESS_ACL_NAME, &mut buffer[..]).ok();
+        assert_eq!(length.map(|length| &buffer[..length]), expected, "{name}");
+    }
+}
+
+#[test]
+fn get_omits_the_selector_from_the_local_name() {
+    let cluster = TestCluster::start();
+    for path in ["/grid", "/user@host"] {
+        cluster.cli.run_with_input(&format!("put - {path}"), "data");
+    }
+    cluster.cli.run("tag add /grid step-1");
+    let output_directory = cluster.get_local_path("output");
+    for source in ["/grid@step-*", "/grid@1 --allow-stale", "/user@host", "/user@host@1"] {
+        cluster.cli.run(&format!("get {source} {output_directory}/"));
+    }
+    run_script(&cluster, "ls output").success().stdout("grid\nuser@host\n");
+}
