@@ -38,11 +38,23 @@ pub fn find_lock_file_name(name: &str) -> Option<&str> {
 /// Starts the names at which `piecelog sync` builds and moves files.
 pub const SYNC_NAME_PREFIX: &str = ".piecelog-sync-";
 
+/// [`SYNC_NAME_PREFIX`], a hash and this suffix name a private directory of `piecelog sync`.
+pub const SYNC_DIRECTORY_SUFFIX: &str = ".staging";
+
+/// Returns whether `name` starts with [`SYNC_NAME_PREFIX`] and the hash of a source.
+pub fn is_sync_name(name: &str) -> bool {
+    let hash = name.strip_prefix(SYNC_NAME_PREFIX).and_then(|rest| rest.get(..16));
+    hash.is_some_and(|hash| hash.bytes().all(|byte| byte.is_ascii_hexdigit()))
+}
+
 /// Returns whether an entry is no part of its tree, so that directory tags omit it and all below it.
 pub fn is_unpublished_entry(name: &str, kind: EntryKind) -> bool {
     match kind {
         EntryKind::File(_) => is_temporary_name(name) || name.starts_with(SYNC_NAME_PREFIX),
-        EntryKind::Directory => find_lock_file_name(name).is_some(),
+        EntryKind::Directory => {
+            find_lock_file_name(name).is_some()
+                || is_sync_name(name) && name.ends_with(SYNC_DIRECTORY_SUFFIX)
+        }
         _ => false,
     }
 }

@@ -17,15 +17,16 @@ use anyhow::{Context, Result};
 use async_trait::async_trait;
 
 use self::bucket::Bucket;
+pub use self::bucket::MANIFEST_NAME;
 pub use self::collection::CollectionSchedule;
 use self::content::ArchiveContent;
 pub use self::directory_bucket::DirectoryBucket;
 use self::manifest::{Manifest, read_tree};
 pub use self::s3_bucket::{S3Bucket, S3Options};
 pub use self::update::ArchiveUpdate;
-use crate::content::{Content, Source, Target};
+use crate::content::{Content, Source, Target, TargetUpdate};
 use crate::pass::Pass;
-use crate::tree::{Identity, Tree};
+use crate::tree::{Identity, Tree, is_backup_path};
 
 /// The state of an archive at one instant.
 #[derive(Clone)]
@@ -44,6 +45,12 @@ impl Archive {
 
     pub fn get_tree(&self) -> &Tree {
         &self.manifest.tree
+    }
+
+    /// Returns whether the archive keeps the entry `path` only because of the tags of a replaced inode.
+    pub fn is_replaced(&self, path: &str, identity: Identity) -> bool {
+        let replaced = self.manifest.replaced.as_ref();
+        is_backup_path(path) && replaced.is_none_or(|replaced| replaced.contains(&identity))
     }
 
     pub fn has_content(&self, identity: Identity, version: u64) -> bool {
@@ -75,6 +82,11 @@ impl CompleteArchive {
         Self { bucket, scanned: RefCell::default(), collection: CollectionSchedule::default() }
     }
 
+    async fn load_archive(&self) -> Result<Archive> {
+        let archive = Archive::load(self.bucket.clone()).await?;
+        archive.context("it has no archive that `piecelog sync` has completed")
+    }
+
     fn get_scanned(&self) -> Result<Archive> {
         self.scanned.borrow().clone().context("the source has not been scanned")
     }
@@ -82,9 +94,15 @@ impl CompleteArchive {
 
 #[async_trait(?Send)]
 impl Source for CompleteArchive {
+    async fn check_top(&self) -> Result<()> {
+        if self.scanned.borrow().is_none() {
+            self.load_archive().await?;
+        }
+        Ok(())
+    }
+
     async fn scan_tree(&self, _: &Pass) -> Result<Tree> {
-        let archive = Archive::load(self.bucket.clone()).await?;
-        let archive = archive.context("it has no archive that `piecelog sync` has completed")?;
+        let archive = self.load_archive().await?;
         self.scanned.replace(Some(archive.clone()));
         Ok(archive.get_tree().clone())
     }
@@ -100,9 +118,7 @@ impl Source for CompleteArchive {
 
 #[async_trait(?Send)]
 impl Target for CompleteArchive {
-    async fn apply_tree(&self, pass: &Pass, source: &dyn Source, tree: &Tree) -> Result<()> {
-        let update = ArchiveUpdate::begin(pass, self.bucket.clone(), true).await?;
-        update.copy_contents(source, tree).await;
-        update.publish_tree(tree, &Default::default(), &self.collection).await
+    async fn begin_update<'a>(&'a self, pass: &'a Pass) -> Result<Box<dyn TargetUpdate + 'a>> {
+        Ok(Box::new(ArchiveUpdate::begin(pass, self.bucket.clone(), true, &self.collection).await?))
     }
 }

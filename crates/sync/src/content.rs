@@ -9,7 +9,9 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use rangemap::RangeSet;
 
+use crate::lineage::{CopiedVersion, Formation};
 use crate::pass::Pass;
+use crate::store::StoreSource;
 use crate::tree::{Identity, Tree};
 
 /// The unit of a transfer and of an archive's objects.
@@ -24,6 +26,14 @@ pub type Patch = Vec<(u64, Bytes)>;
 
 #[async_trait(?Send)]
 pub trait Source {
+    /// Fails if the source does not exist, so that a wrong address leaves the target unchanged.
+    async fn check_top(&self) -> Result<()>;
+
+    /// Returns the source if it is a store, whose identities and versions belong to one formation.
+    fn as_store(&self) -> Option<&StoreSource> {
+        None
+    }
+
     /// Describes the current tree. It omits an entry that it cannot read, and records that in `pass`.
     async fn scan_tree(&self, pass: &Pass) -> Result<Tree>;
 
@@ -36,8 +46,32 @@ pub trait Source {
 
 #[async_trait(?Send)]
 pub trait Target {
-    /// Makes the target equal to `tree`, except for the failures that it records in `pass`.
-    async fn apply_tree(&self, pass: &Pass, source: &dyn Source, tree: &Tree) -> Result<()>;
+    /// Takes the target for `pass`, which then scans the source. So no pass replaces the result of a
+    /// later scan: of two concurrent ones, one waits or fails.
+    async fn begin_update<'a>(&'a self, pass: &'a Pass) -> Result<Box<dyn TargetUpdate + 'a>>;
+}
+
+#[async_trait(?Send)]
+pub trait TargetUpdate {
+    /// Returns the formation that the last pass from a store has recorded.
+    fn get_formation(&self) -> Option<Formation>;
+
+    async fn list_copies(&self) -> Result<Vec<CopiedVersion>>;
+
+    /// Opens an item of [`Self::list_copies`] that has a version, unless the target has lost it.
+    async fn open_copy(&self, copy: &CopiedVersion) -> Result<Option<Arc<dyn Content>>>;
+
+    /// Makes the target equal to `tree`, except for the failures that it records in the pass.
+    async fn apply_tree(
+        &self,
+        source: &dyn Source,
+        tree: &Tree,
+        formation: Option<Formation>,
+    ) -> Result<()>;
+
+    async fn release_target(&self) -> Result<()> {
+        Ok(())
+    }
 }
 
 /// One version of a file.
@@ -95,6 +129,18 @@ impl fmt::Display for SourceChanged {
 }
 
 impl std::error::Error for SourceChanged {}
+
+/// Another pass has taken the target, so this one must begin again.
+#[derive(Debug)]
+pub struct TargetTaken;
+
+impl fmt::Display for TargetTaken {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("another process is writing to this target")
+    }
+}
+
+impl std::error::Error for TargetTaken {}
 
 /// Runs a function that blocks on another thread.
 pub async fn run_blocking<T: Send + 'static>(

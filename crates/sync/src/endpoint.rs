@@ -6,14 +6,19 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
 use percent_encoding::percent_decode_str;
-use piecelog_client::Client;
+use piecelog_client::{Client, InodeId};
 use piecelog_proto::path::StorePath;
 
 use crate::S3Options;
 use crate::archive::{CompleteArchive, S3Bucket};
 use crate::content::{Source, Target};
-use crate::local::{LocalSource, LocalTarget};
-use crate::store::{StoreSource, StoreTarget, get_cluster_id, is_within_directory};
+use crate::local::{
+    LocalSource, LocalTarget, find_mounted_ancestor, is_within_local_directory,
+    list_mounted_directories,
+};
+use crate::store::{
+    StoreSource, StoreTarget, find_directory, get_cluster_id, is_within_directory, is_within_inode,
+};
 
 /// `/PATH`, `file:///DIRECTORY` or `s3://BUCKET/PREFIX`.
 #[derive(Clone, Debug, PartialEq)]
@@ -102,7 +107,24 @@ impl Endpoint {
                     && is_within_directory(client, path, (other_client, other_path)).await?
             }
             (Access::Directory(path), Access::Directory(other_path)) => {
-                path.starts_with(other_path)
+                path.starts_with(other_path) || is_within_local_directory(path, other_path)
+            }
+            (Access::Directory(path), Access::Store(client, directory)) => {
+                let inode = find_mounted_ancestor(path, client);
+                match inode.zip(find_directory(client, directory).await.ok().flatten()) {
+                    Some((inode, directory)) => {
+                        is_within_inode(client, inode, "", directory).await?
+                    }
+                    None => false,
+                }
+            }
+            (Access::Store(client, path), Access::Directory(directory)) => {
+                for directory in list_mounted_directories(directory, client) {
+                    if is_within_inode(client, InodeId::ROOT, path, directory).await? {
+                        return Ok(true);
+                    }
+                }
+                false
             }
             _ => self.get_name() == other.get_name(),
         })
@@ -118,7 +140,7 @@ impl Endpoint {
 
     pub(crate) fn into_target(self) -> Box<dyn Target> {
         match self.0 {
-            Access::Store(client, path) => Box::new(StoreTarget { client, path }),
+            Access::Store(client, path) => Box::new(StoreTarget::new(client, path)),
             Access::Directory(path) => {
                 Box::new(LocalTarget { path, collection: Default::default() })
             }

@@ -9,6 +9,7 @@
 mod archive;
 mod content;
 mod endpoint;
+mod lineage;
 mod local;
 mod metrics;
 mod mirror;

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
+use futures::future::OptionFuture;
 use serde::Serialize;
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::{Instant, sleep_until};
@@ -49,8 +50,10 @@ pub struct Pass {
     pub source_name: String,
     /// Random. It makes the names of temporary entries and of objects unique.
     pub nonce: u64,
+    pub start_time: Instant,
     large_transfers: Semaphore,
     small_bytes: Semaphore,
+    large_local_copies: Semaphore,
     failures: RefCell<Vec<Failure>>,
     next_read_time: Cell<Instant>,
 }
@@ -62,8 +65,10 @@ impl Pass {
             progress,
             source_name,
             nonce: rand::random(),
+            start_time: Instant::now(),
             large_transfers: Semaphore::new(MAX_CONCURRENT_LARGE_TRANSFERS),
             small_bytes: Semaphore::new(MAX_CONCURRENT_SMALL_BYTES),
+            large_local_copies: Semaphore::new(MAX_CONCURRENT_LARGE_TRANSFERS),
             failures: RefCell::default(),
             next_read_time: Instant::now().into(),
         }
@@ -106,6 +111,12 @@ impl Pass {
             true => self.large_transfers.acquire().await?,
             false => self.small_bytes.acquire_many(byte_count as u32).await?,
         })
+    }
+
+    /// Waits until a local file of `byte_count` bytes may be duplicated, which bounds the disk space.
+    pub async fn admit_local_copy(&self, byte_count: u64) -> Result<Option<SemaphorePermit<'_>>> {
+        let permit = (byte_count > BLOCK_BYTES).then(|| self.large_local_copies.acquire());
+        Ok(OptionFuture::from(permit).await.transpose()?)
     }
 
     /// Waits until `max_bytes_per_second` permits a read of `byte_count` bytes.

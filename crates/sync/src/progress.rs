@@ -12,6 +12,8 @@ pub struct Counts {
     pub planned_bytes: u64,
     pub read_bytes: u64,
     pub written_bytes: u64,
+    /// The unchanged bytes that a directory without reflinks has copied from a file to its replacement.
+    pub duplicated_bytes: u64,
     /// The bytes that were read back from the target and compared.
     pub verified_bytes: u64,
     /// The versions of files that were copied.

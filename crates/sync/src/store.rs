@@ -1,8 +1,10 @@
 //! A directory of a store, as a source and as a target.
 
+mod claim;
 mod content;
 mod directory_tags;
 mod file;
+mod lock;
 mod marker;
 mod scan;
 mod source;
@@ -16,7 +18,7 @@ use piecelog_proto::path::StorePath;
 
 pub use self::source::StoreSource;
 pub use self::target::StoreTarget;
-use crate::tree::split_path;
+use crate::tree::{list_ancestors, split_path};
 
 pub fn get_cluster_id(client: &Client) -> u64 {
     client.router().pool().get_access().cluster_id.0
@@ -28,14 +30,26 @@ pub async fn is_within_directory(
     path: &str,
     (directory_client, directory): (&Client, &str),
 ) -> Result<bool> {
-    let directory = match directory_client.lookup_entry(directory, false).await {
-        Err(error) if error.kind == ErrorKind::NotFound => return Ok(false),
-        inode => inode?.id,
-    };
+    match directory_client.resolve_location(&Location::parse(directory)?, false).await {
+        Err(error) if error.kind == ErrorKind::NotFound => Ok(false),
+        resolved => is_within_inode(client, InodeId::ROOT, path, resolved?.inode.id).await,
+    }
+}
+
+/// Returns whether `path` below `base`, which need not exist, is `directory` or lies below it.
+pub async fn is_within_inode(
+    client: &Client,
+    base: InodeId,
+    path: &str,
+    directory: InodeId,
+) -> Result<bool> {
     let mut path = path;
     let mut resolved = loop {
-        match client.resolve_location(&Location::parse(&format!("/{path}"))?, false).await {
-            Err(error) if error.kind == ErrorKind::NotFound => path = split_path(path).0,
+        let location = Location { base, ..Location::parse(&format!("/{path}"))? };
+        match client.resolve_location(&location, false).await {
+            Err(error) if error.kind == ErrorKind::NotFound && !path.is_empty() => {
+                path = split_path(path).0;
+            }
             resolved => break resolved,
         }
     };
@@ -54,11 +68,27 @@ pub async fn is_within_directory(
     }
 }
 
-async fn look_up_directory(client: &Client, path: &str) -> Result<InodeId> {
-    let inode =
-        client.lookup_entry(path, false).await.with_context(|| format!("cannot open {path:?}"))?;
+/// Returns `None` if the live directory `path` does not exist, and fails if a directory tag has it.
+pub async fn find_directory(client: &Client, path: &str) -> Result<Option<InodeId>> {
+    let inode = match client.resolve_location(&Location::parse(path)?, false).await {
+        Err(error) if error.kind == ErrorKind::NotFound => {
+            for ancestor in list_ancestors(path) {
+                ensure!(
+                    !matches!(client.find_tagged_path(ancestor).await, Ok(Some(_))),
+                    "{ancestor:?} is in a directory tag, but sync needs a live directory; \
+                     `piecelog clone` creates one from a tag"
+                );
+            }
+            return Ok(None);
+        }
+        resolved => resolved.with_context(|| format!("cannot open {path:?}"))?.inode,
+    };
     ensure!(inode.is_directory(), "{path:?} is not a directory");
-    Ok(inode.id)
+    Ok(Some(inode.id))
+}
+
+async fn look_up_directory(client: &Client, path: &str) -> Result<InodeId> {
+    find_directory(client, path).await?.with_context(|| format!("{path:?} does not exist"))
 }
 
 /// Returns the location of the relative `path` below `top`, which follows no symbolic link.

@@ -6,7 +6,8 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use serde::Serialize;
 
-use crate::content::{Source, Target};
+use crate::content::{Source, Target, TargetTaken};
+use crate::lineage::scan_source;
 use crate::pass::Pass;
 use crate::tree::Tree;
 use crate::{Counts, Endpoint, Failure, Progress, SyncOptions};
@@ -66,10 +67,11 @@ impl Synchronizer {
     pub async fn synchronize(&mut self) -> Result<Report> {
         let mut result = self.run_pass().await;
         for _ in 1..MAX_PASS_COUNT {
-            if result
-                .as_ref()
-                .is_ok_and(|(_, failures)| failures.iter().any(|failure| failure.is_transient))
-            {
+            let is_transient = match &result {
+                Ok((_, failures)) => failures.iter().any(|failure| failure.is_transient),
+                Err(error) => error.is::<TargetTaken>(),
+            };
+            if is_transient {
                 result = self.run_pass().await;
             }
         }
@@ -83,16 +85,36 @@ impl Synchronizer {
 
     async fn run_pass(&mut self) -> Result<(usize, Vec<Failure>)> {
         let (start_time, [source_name, target_name]) = (Instant::now(), &self.names);
-        let pass = Pass::new(self.options.clone(), self.progress.clone(), source_name.clone());
-        let tree = self.source.scan_tree(&pass).await;
-        let tree = tree.with_context(|| format!("cannot read the source {source_name}"))?;
-        let is_unchanged =
-            self.applied_tree.take().is_some_and(|applied| is_same_tree(applied, &tree));
-        if !is_unchanged || self.target_check_time.elapsed() > TARGET_CHECK_INTERVAL {
-            self.target_check_time = start_time;
-            let result = self.target.apply_tree(&pass, &*self.source, &tree).await;
-            result.with_context(|| format!("cannot update the target {target_name}"))?;
+        let create_pass =
+            || Pass::new(self.options.clone(), self.progress.clone(), source_name.clone());
+        let describe_source_error = || format!("cannot read the source {source_name}");
+        let describe_target_error = || format!("cannot update the target {target_name}");
+        if let Some(applied) = self.applied_tree.take()
+            && self.target_check_time.elapsed() <= TARGET_CHECK_INTERVAL
+        {
+            let pass = create_pass();
+            let tree = self.source.scan_tree(&pass).await.with_context(describe_source_error)?;
+            if !pass.has_failures() && is_same_tree(applied, &tree) {
+                self.progress.record_complete_pass(start_time);
+                return Ok((self.applied_tree.insert(tree).entries.len() - 1, Vec::new()));
+            }
         }
+        self.target_check_time = start_time;
+        self.source.check_top().await.with_context(describe_source_error)?;
+        let pass = create_pass();
+        let update = self.target.begin_update(&pass).await.with_context(describe_target_error)?;
+        let result = async {
+            let (tree, formation) = scan_source(&pass, &*self.source, &*update).await?;
+            let result = update.apply_tree(&*self.source, &tree, formation).await;
+            result.with_context(describe_target_error).map(|()| tree)
+        };
+        let result = result.await;
+        // The loss of the target explains any other error.
+        let tree = match update.release_target().await.with_context(describe_target_error) {
+            Err(error) if result.is_ok() || error.is::<TargetTaken>() => return Err(error),
+            _ => result?,
+        };
+        drop(update);
         let entry_count = tree.entries.len() - 1;
         if !pass.has_failures() {
             self.progress.record_complete_pass(start_time);

@@ -5,14 +5,16 @@ use std::fmt;
 
 use anyhow::{Result, ensure};
 use bytes::Bytes;
-use piecelog_proto::limits::MAX_FILE_BYTES;
-use piecelog_proto::namespace::{Owner, SpecialKind};
-use piecelog_proto::path::{SYNC_NAME_PREFIX, StorePath};
+use piecelog_proto::limits::{MAX_FILE_BYTES, MAX_NAME_BYTES};
+use piecelog_proto::namespace::{ACCESS_ACL_NAME, Owner, SpecialKind};
+use piecelog_proto::path::{StorePath, is_sync_name};
 use piecelog_proto::publication::validate_tag_name;
 use serde::{Deserialize, Serialize};
 
 /// The directory of an archive.
 pub const RESERVED_NAME: &str = ".piecelog-sync";
+
+pub const ROOT_OWNER: Owner = Owner { user_id: 0, group_id: 0 };
 
 /// Identifies an inode of a source across renames.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -23,6 +25,10 @@ impl Identity {
     /// `scope` identifies the set in which `number` is unique, such as a cluster.
     pub fn new(scope: u64, number: u64) -> Self {
         Self(u128::from(scope) << 64 | u128::from(number))
+    }
+
+    pub fn get_scope(self) -> u64 {
+        (self.0 >> 64) as u64
     }
 
     pub fn get_number(self) -> u64 {
@@ -101,6 +107,17 @@ pub struct Attributes {
     pub modified_unix_ns: i64,
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub extended: BTreeMap<String, Bytes>,
+}
+
+impl Attributes {
+    /// Returns whether both grant the same access. An inode without an owner belongs to root.
+    pub fn has_same_access(&self, other: &Self) -> bool {
+        let describe_access = |attributes: &Self| {
+            let acl = attributes.extended.get(ACCESS_ACL_NAME).cloned();
+            (attributes.mode, attributes.owner.unwrap_or(ROOT_OWNER), acl)
+        };
+        describe_access(self) == describe_access(other)
+    }
 }
 
 impl FileState {
@@ -211,11 +228,24 @@ impl Tree {
 
 /// Returns whether `name` is one of the temporary names in a store, which no scan of a source lists.
 pub fn is_reserved_name(name: &str) -> bool {
-    name.starts_with(SYNC_NAME_PREFIX)
+    is_sync_name(name)
 }
 
 pub fn join_path(directory: &str, name: &str) -> String {
     if directory.is_empty() { name.to_owned() } else { format!("{directory}/{name}") }
+}
+
+/// Returns `path` with the first suffix `.~N~` that is unused.
+pub fn choose_backup_path(path: &str, is_used: impl Fn(&str) -> bool) -> String {
+    let (parent, name) = split_path(path);
+    let name = &name[..name.floor_char_boundary(MAX_NAME_BYTES - 16)];
+    let mut paths = (1..).map(|number: u64| join_path(parent, &format!("{name}.~{number}~")));
+    paths.find(|path| !is_used(path)).expect("a number is unused")
+}
+
+pub fn is_backup_path(path: &str) -> bool {
+    let parts = path.strip_suffix('~').and_then(|path| path.rsplit_once(".~"));
+    parts.is_some_and(|(_, number)| number.parse::<u64>().is_ok())
 }
 
 /// Returns the parent and the name.
@@ -253,8 +283,17 @@ mod tests {
     #[test]
     fn paths_that_could_leave_the_top_are_invalid() {
         build_tree("name").validate().unwrap();
-        for path in ["", "..", "../x", "/x", "x/", "link/x", "missing/x", "x\0", ".piecelog-sync-1"]
-        {
+        for path in [
+            "",
+            "..",
+            "../x",
+            "/x",
+            "x/",
+            "link/x",
+            "missing/x",
+            "x\0",
+            ".piecelog-sync-0123456789abcdef-1",
+        ] {
             assert!(build_tree(path).validate().is_err(), "{path:?}");
         }
     }

@@ -1,13 +1,18 @@
 """Runs `piecelog sync`, and describes trees so that they can be compared."""
 
+import contextlib
 import hashlib
 import itertools
 import json
 import os
 import random
 import re
+import shutil
 import stat
 import subprocess
+
+import requests
+from cluster_fixtures import wait_until
 
 MIB = 1 << 20
 BUCKET = "archives"
@@ -170,3 +175,34 @@ def change_randomly(generator, client, directory):
         lambda: file.remove_tag(name),
     ]
     return generator.choice(operations)()
+
+
+def form_cluster_again(cluster):
+    """Erases all disks of `cluster`, and starts it from the same configuration files."""
+    cluster.stop()
+    shutil.rmtree(cluster.directory / "data")
+    path = cluster.directory / "cluster.json"
+    path.write_text(json.dumps(json.loads(path.read_text()) | {"is_new": True}))
+    cluster.start()
+
+
+def fetch_metrics(url):
+    lines = re.findall(r"^piecelog_sync_(\w+) (\S+)$", requests.get(url).text, re.MULTILINE)
+    return {name: float(value) for name, value in lines}
+
+
+def start_with_metrics(sync, *arguments):
+    process = sync.start(*arguments, "--metrics-listen", "127.0.0.1:0")
+    return process, json.loads(process.stdout.readline())["metrics_url"]
+
+
+def start_slow_copy(sync, *arguments, rate="16KiB"):
+    """Returns a process that has scanned its source, and reads `rate` per second of it."""
+    process, url = start_with_metrics(sync, *arguments, "--max-rate", rate)
+
+    def has_begun_to_read():
+        with contextlib.suppress(requests.ConnectionError):
+            return fetch_metrics(url)["read_bytes_total"] > 0
+
+    wait_until(lambda: has_begun_to_read() or process.poll() is not None)
+    return process

@@ -163,3 +163,72 @@ def test_random_changes_between_tags(route, cluster, client, directory, assert_e
             route.run("--delete")
     route.run("--delete")
     assert_equal_trees("")
+
+
+@pytest.mark.parametrize("options", [[], ["--delete"]])
+def test_tagged_directory_moves_into_one_that_was_tagged_later(
+    route, client, directory, assert_equal_trees, options
+):
+    client.create(f"{directory}/done/earlier").write(0, b"earlier")
+    client.create(f"{directory}/cycle/settings").write(0, b"settings")
+    client.add_directory_tag(f"{directory}/cycle", "started")
+    client.add_directory_tag(f"{directory}/done", "monday")
+    client.add_directory_tag(directory, "top")
+    file = client.create(f"{directory}/cycle/member/grid")
+    client.add_directory_tag(f"{directory}/cycle/member", "step-0")
+    file.write(0, b"untagged")
+    client.rename(f"{directory}/cycle", f"{directory}/done/cycle")
+    route.run(*options)
+    assert_equal_trees("", "/done", "/done/cycle", "/done/cycle/member")
+
+
+@pytest.mark.parametrize("seed", range(int(os.environ.get("PIECELOG_SYNC_SEED_COUNT", "2"))))
+def test_random_moves_of_tagged_directories(sync, client, directory, assert_equal_trees, seed):
+    generator, paths = random.Random(seed), {name: f"/{name}" for name in "abcd"}
+    files = [client.create(f"{directory}{path}/grid") for path in paths.values()]
+    for step in range(14):
+        generator.choice(files).write(0, b"%d" % step)
+        name = generator.choice("abcd")
+        old, parent = paths[name], generator.choice(["", *paths.values()])
+        if generator.random() < 0.6:
+            client.add_directory_tag(directory + parent, f"step-{step}")
+        elif not parent.startswith(old) and (new := f"{parent}/{name}") != old:
+            client.rename(directory + old, directory + new)
+            paths = {
+                name: path.replace(old, new) if path.startswith(old) else path
+                for name, path in paths.items()
+            }
+        if step == 13 or generator.random() < 0.1:
+            sync.run(directory, directory)
+            assert_equal_trees("", *paths.values())
+
+
+def test_changed_ttl_is_copied(route, client, second_client, directory):
+    client.create(f"{directory}/grid")
+    for ttl in [3600, 86400]:
+        client.add_directory_tag(directory, "step-0", ttl=ttl)
+        route.run()
+        assert ttl - 1000 < second_client.list_directory_tags(directory)[0].ttl <= ttl
+
+
+def test_directory_tag_is_no_source_or_target(sync, cluster, client, directory, tmp_path):
+    client.create(f"{directory}/run/member/grid")
+    client.create(f"{directory}/other/new")
+    client.add_directory_tag(f"{directory}/run", "step-0")
+    sync.configs = {"--config": cluster.config}
+    for path in ["", "/member", "/missing"]:
+        address = f"{directory}/run@step-0{path}"
+        sync.assert_failure("needs a live directory", address, f"file://{tmp_path}/copy")
+        sync.assert_failure("needs a live directory", f"{directory}/other", address)
+    assert [name for name, _ in client.list(directory)] == ["other", "run"]
+    assert not (tmp_path / "copy").exists()
+
+
+def test_refused_replay_changes_no_live_file(sync, client, second_client, directory):
+    for name in ["conflict", "removed"]:
+        client.create(f"{directory}/{name}")
+    client.add_directory_tag(directory, "step-0")
+    client.remove(f"{directory}/removed")
+    second_client.create(f"{directory}/conflict")
+    sync.assert_failure("--overwrite", directory, directory)
+    assert second_client.list(directory) == [("conflict", False)]

@@ -18,13 +18,16 @@ def forward_bytes(source, target):
 
 
 class TruncatingProxy(socketserver.ThreadingTCPServer):
-    """Ends the next upload of a manifest after `body_length` bytes, unless that is None."""
+    """Ends the next upload of a manifest after `body_length` bytes, unless that is None.
+
+    It answers the next `conflict_count` uploads itself, with the status 409.
+    """
 
     daemon_threads = True
 
     def __init__(self, port):
         super().__init__(("127.0.0.1", 0), ProxyHandler)
-        self.target_port, self.body_length = port, None
+        self.target_port, self.body_length, self.conflict_count = port, None, 0
 
 
 class ProxyHandler(socketserver.StreamRequestHandler):
@@ -45,6 +48,10 @@ class ProxyHandler(socketserver.StreamRequestHandler):
         lengths = [line.split()[1] for line in lines if line.startswith(b"content-length:")]
         body, length = self.rfile.read(int(*lengths)), None
         if lines[0].startswith(b"PUT") and b"/manifest?" in lines[0]:
+            if self.server.conflict_count:
+                self.server.conflict_count -= 1
+                self.request.sendall(b"HTTP/1.1 409 Conflict\r\nContent-Length: 0\r\n\r\n")
+                return True
             length, self.server.body_length = self.server.body_length, None
         target.sendall(b"".join(lines) + body[:length])
         return length is None and lines[0] != b""
@@ -69,3 +76,14 @@ def test_truncated_upload_does_not_replace_the_manifest(
     sync.run(directory, s3_url)
     sync.run(s3_url, directory)
     assert describe_store_tree(second_client, directory) == describe_store_tree(client, directory)
+
+
+def test_conflict_response_is_retried(sync, s3_url, s3_ports, client, directory):
+    client.create(f"{directory}/grid")
+    with TruncatingProxy(s3_ports["s3.port"]) as proxy:
+        threading.Thread(target=proxy.serve_forever, daemon=True).start()
+        proxy.conflict_count = 3
+        sync.environment["AWS_ENDPOINT_URL"] = f"http://127.0.0.1:{proxy.server_address[1]}"
+        sync.run(directory, s3_url)
+        proxy.shutdown()
+    assert proxy.conflict_count == 0

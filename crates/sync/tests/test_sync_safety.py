@@ -10,23 +10,20 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
-import requests
 from cluster_fixtures import wait_until
-from sync_support import BUCKET, MIB, describe_store_tree, generate_data, list_paths
+from sync_support import (
+    BUCKET,
+    MIB,
+    describe_store_tree,
+    fetch_metrics,
+    generate_data,
+    list_paths,
+    start_with_metrics,
+)
 
 import piecelog
 
 pytestmark = pytest.mark.xdist_group("sync-safety")
-
-
-def fetch_metrics(url):
-    lines = re.findall(r"^piecelog_sync_(\w+) (\S+)$", requests.get(url).text, re.MULTILINE)
-    return {name: float(value) for name, value in lines}
-
-
-def start_with_metrics(sync, *arguments):
-    process = sync.start(*arguments, "--metrics-listen", "127.0.0.1:0")
-    return process, json.loads(process.stdout.readline())["metrics_url"]
 
 
 def test_removals_need_delete(route, client, second_client, directory):

@@ -212,8 +212,8 @@ fn print_report(report: &Report, options: &GlobalOptions) {
         ));
     }
     let Counts { version_count, tag_count, removed_count, .. } = report.counts;
-    let (read, written) =
-        (format_size(report.counts.read_bytes), format_size(report.counts.written_bytes));
+    let read = format_size(report.counts.read_bytes);
+    let written = format_size(report.counts.written_bytes + report.counts.duplicated_bytes);
     let text = format!(
         "{} entries: copied {version_count} versions and {tag_count} tags, removed {removed_count}; \
          read {read}, wrote {written}",

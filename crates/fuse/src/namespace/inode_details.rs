@@ -20,6 +20,8 @@ use crate::namespace::change_permissions::ChangePermissions;
 
 /// Lets a library continue on a file with the native client. It is computed, and not listed.
 const FILE_KEY_NAME: &str = "user.piecelog.file_key";
+/// Like [`FILE_KEY_NAME`]. It lets `piecelog sync` find a directory of a mount in its store.
+const DIRECTORY_KEY_NAME: &str = "user.piecelog.directory_key";
 
 impl Namespace {
     pub(crate) async fn read_link(&self, number: INodeNo) -> Result<PathBuf> {
@@ -44,6 +46,13 @@ impl Namespace {
                 node.entry.get_file().filter(|_| node.selector.is_none()).ok_or(Errno::ENODATA)?;
             let cluster_id = self.client.router().get_public_id();
             return Ok(format!("{cluster_id} {} {}", key.group.0, key.id.0).into());
+        }
+        if name == DIRECTORY_KEY_NAME {
+            let node = self.kernel.get_node(number)?;
+            let is_live_directory = node.entry.is_directory() && node.selector.is_none();
+            let cluster_id = self.client.router().get_public_id();
+            let key = is_live_directory.then(|| format!("{cluster_id} {}", node.entry.id.0).into());
+            return key.ok_or(Errno::ENODATA);
         }
         if is_own_thread(thread_id) {
             // A helper thread must not wait for a group. The kernel does not cache this error in its
@@ -79,7 +88,7 @@ impl Namespace {
         if node.selector.is_some() {
             return Err(Errno::EROFS);
         }
-        if name == FILE_KEY_NAME {
+        if [FILE_KEY_NAME, DIRECTORY_KEY_NAME].contains(&name) {
             return Err(Errno::EPERM);
         }
         let must_exist = match value {

@@ -1,6 +1,6 @@
 //! The manifest of an archive, and the index of each version of a file.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -9,8 +9,9 @@ use piecelog_proto::limits::MAX_FILE_BYTES;
 use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_64;
 
-use super::bucket::{Bucket, ManifestTag, ObjectReference};
+use super::bucket::{Bucket, MAX_OBJECT_BYTES, ManifestTag, ObjectReference};
 use crate::content::{BLOCK_BYTES, run_blocking};
+use crate::lineage::Formation;
 use crate::tree::{Identity, Tree};
 
 const MAGIC: &str = "piecelog-archive";
@@ -20,12 +21,18 @@ const FORMAT_VERSION: u32 = 1;
 pub struct Manifest {
     /// The name of the source. A pass from another one is refused.
     pub source: String,
+    /// Of a source in a store.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub formation: Option<Formation>,
     /// Increases with each pass that changes the archive.
     pub generation: u64,
     /// The nonce of that pass, which makes the manifests of concurrent passes differ.
     pub nonce: u64,
     /// Empty until the first pass ends.
     pub tree: Tree,
+    /// The inodes of `tree` that a later one has replaced at their path. Format version 4 lacks it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub replaced: Option<BTreeSet<Identity>>,
     /// `contents` also has what an interrupted pass has copied.
     pub contents: BTreeMap<Identity, Versions>,
     /// The trees of the directory tags, by directory and version.
@@ -79,9 +86,20 @@ impl Manifest {
         .await
     }
 
+    /// Fails if no pass could read the result.
     pub fn encode(&self) -> Result<Vec<u8>> {
+        self.encode_below(MAX_OBJECT_BYTES)
+    }
+
+    fn encode_below(&self, byte_limit: u64) -> Result<Vec<u8>> {
         let body = serde_json::to_vec(self)?;
         let header = format!("{MAGIC} {FORMAT_VERSION} {:016x}\n", XxHash3_64::oneshot(&body));
+        let byte_count = (header.len() + body.len()) as u64;
+        ensure!(
+            byte_count < byte_limit,
+            "the manifest would have {byte_count} bytes, but must have fewer than {byte_limit}; \
+             copy the subdirectories to separate archives"
+        );
         Ok([header.into_bytes(), body].concat())
     }
 
@@ -169,6 +187,15 @@ impl Layer {
 mod tests {
     use super::*;
     use crate::tree::{Kind, Node};
+
+    #[test]
+    fn manifest_beyond_the_read_limit_is_not_encoded() {
+        let manifest = Manifest::default();
+        let byte_count = manifest.encode().unwrap().len() as u64;
+        assert!(manifest.encode_below(byte_count + 1).is_ok());
+        let error = manifest.encode_below(byte_count).unwrap_err();
+        assert!(error.to_string().contains("separate archives"), "{error}");
+    }
 
     #[test]
     fn manifest_with_a_valid_checksum_cannot_name_a_path_outside() {

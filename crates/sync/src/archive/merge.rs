@@ -1,11 +1,10 @@
 //! Combines the tree of a pass with the one that an archive has.
 
 use anyhow::anyhow;
-use piecelog_proto::limits::MAX_NAME_BYTES;
 use twox_hash::XxHash3_64;
 
 use crate::pass::Pass;
-use crate::tree::{Identity, Kind, Node, Tags, Tree, join_path, list_ancestors, split_path};
+use crate::tree::{Identity, Kind, Node, Tags, Tree, choose_backup_path, list_ancestors};
 
 /// Returns `new`. Unless the pass may delete, the result also has the entries and tags that only
 /// `old` has, and a replaced inode with tags stays as `NAME.~N~`.
@@ -49,7 +48,9 @@ pub fn merge_trees(pass: &Pass, old: &Tree, mut new: Tree) -> Tree {
             if !node.has_tags() {
                 continue;
             }
-            path = choose_backup_path(&path, old, &new);
+            path = choose_backup_path(&path, |path| {
+                old.entries.contains_key(path) || new.entries.contains_key(path)
+            });
         }
         // The directory may have moved, without this entry.
         for ancestor in list_ancestors(&path).skip(1) {
@@ -98,13 +99,4 @@ fn remove_kind_conflicts(pass: &Pass, old: &Tree, new: &mut Tree) {
         // The inodes that `new` has just lost may have other conflicts.
         remove_kind_conflicts(pass, old, new);
     }
-}
-
-fn choose_backup_path(path: &str, old: &Tree, new: &Tree) -> String {
-    let (parent, name) = split_path(path);
-    let name = &name[..name.floor_char_boundary(MAX_NAME_BYTES - 16)];
-    let mut paths = (1..).map(|number: u64| join_path(parent, &format!("{name}.~{number}~")));
-    paths
-        .find(|path| !old.entries.contains_key(path) && !new.entries.contains_key(path))
-        .expect("a number is unused")
 }

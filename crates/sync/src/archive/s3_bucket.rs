@@ -18,6 +18,7 @@ use ureq::tls::{RootCerts, TlsConfig};
 use super::bucket::{
     Bucket, MANIFEST_NAME, MAX_OBJECT_BYTES, ManifestTag, OBJECT_DIRECTORY_NAME, ObjectName,
 };
+use crate::content::TargetTaken;
 use crate::tree::{RESERVED_NAME, join_path};
 
 const SIGNATURE_TTL: Duration = Duration::from_secs(900);
@@ -111,7 +112,7 @@ impl S3Bucket {
         headers: &[(&str, &str)],
         body: &[u8],
     ) -> Result<Response<Bytes>> {
-        let (deadline, mut delay) = (Instant::now() + self.timeout, FIRST_RETRY_DELAY);
+        let (mut deadline, mut delay) = (None, FIRST_RETRY_DELAY);
         loop {
             let mut request = Request::builder()
                 .method(A::METHOD.to_str())
@@ -127,7 +128,8 @@ impl S3Bucket {
             let is_transient = match &result {
                 Ok(response) => {
                     response.status().is_server_error()
-                        || response.status() == StatusCode::TOO_MANY_REQUESTS
+                        || [StatusCode::TOO_MANY_REQUESTS, StatusCode::CONFLICT]
+                            .contains(&response.status())
                         || find_error_code(response) == Some("RequestTimeout")
                 }
                 // An invalid certificate gives `InvalidData`.
@@ -139,6 +141,8 @@ impl S3Bucket {
                         | ureq::Error::HostNotFound
                 ),
             };
+            // The first attempt may itself have stalled for the timeout.
+            let deadline = *deadline.get_or_insert_with(|| Instant::now() + self.timeout);
             if !is_transient || Instant::now() + delay > deadline {
                 return result.with_context(|| format!("the request to {} failed", self.get_url()));
             }
@@ -167,13 +171,13 @@ impl Bucket for S3Bucket {
             action.headers_mut().insert(name, value);
         }
         let response = self.send_request(&action, &headers, content)?;
-        if ![StatusCode::PRECONDITION_FAILED, StatusCode::CONFLICT].contains(&response.status()) {
+        if response.status() != StatusCode::PRECONDITION_FAILED {
             return get_entity_tag(&check_status(response)?);
         }
         // An attempt whose response was lost may have succeeded.
         match self.read_manifest()? {
             Some((stored, tag)) if stored == content => Ok(tag),
-            _ => bail!("another process is writing to this target"),
+            _ => bail!(TargetTaken),
         }
     }
 

@@ -16,10 +16,11 @@ use super::content::ArchiveContent;
 use super::manifest::{ContentRecord, Manifest, read_tree};
 use super::merge::merge_trees;
 use super::writer::ArchiveWriter;
-use crate::content::{Content, Source, run_blocking};
+use crate::content::{Content, Source, TargetUpdate, run_blocking};
+use crate::lineage::{CopiedVersion, Formation};
 use crate::pass::{MAX_CONCURRENT_INODES, Pass};
 use crate::transfer::{Base, Plan, run_transfer};
-use crate::tree::{FileState, Identity, Kind, Tree, join_path};
+use crate::tree::{FileState, Identity, Kind, Tree, is_backup_path, join_path};
 
 /// The manifest is saved during a pass at most this often, and for at most a tenth of the time.
 const MIN_SAVE_INTERVAL: Duration = Duration::from_secs(1);
@@ -29,6 +30,7 @@ pub struct ArchiveUpdate<'a> {
     pub(super) bucket: Arc<dyn Bucket>,
     /// Without this, the archive has only tagged versions.
     stores_latest_versions: bool,
+    collection: &'a CollectionSchedule,
     manifest: RefCell<Manifest>,
     /// Of the stored manifest.
     manifest_tag: Mutex<Option<ManifestTag>>,
@@ -42,6 +44,7 @@ impl<'a> ArchiveUpdate<'a> {
         pass: &'a Pass,
         bucket: Arc<dyn Bucket>,
         stores_latest_versions: bool,
+        collection: &'a CollectionSchedule,
     ) -> Result<Self> {
         let (manifest, tag) = Manifest::load(&bucket).await?.unzip();
         let mut manifest = manifest.unwrap_or_default();
@@ -58,6 +61,7 @@ impl<'a> ArchiveUpdate<'a> {
             pass,
             bucket,
             stores_latest_versions,
+            collection,
             manifest: manifest.into(),
             manifest_tag: tag.into(),
             is_changed,
@@ -67,7 +71,15 @@ impl<'a> ArchiveUpdate<'a> {
     }
 
     /// Adds the versions and the tagged trees of `tree` that the archive lacks.
-    pub async fn copy_contents(&self, source: &dyn Source, tree: &Tree) {
+    pub async fn copy_contents(
+        &self,
+        source: &dyn Source,
+        tree: &Tree,
+        formation: Option<Formation>,
+    ) {
+        if std::mem::replace(&mut self.manifest.borrow_mut().formation, formation) != formation {
+            self.is_changed.set(true);
+        }
         let tags = tree.list_tagged_directories().flat_map(|(path, directory, tags)| {
             tags.iter().map(move |(name, tag)| (tag.version, directory, path, name))
         });
@@ -136,12 +148,7 @@ impl<'a> ArchiveUpdate<'a> {
 
     /// Replaces the manifest's tree with as much of `tree` as was copied. The `failed` inodes keep
     /// their earlier state.
-    pub async fn publish_tree(
-        &self,
-        tree: &Tree,
-        failed: &BTreeSet<Identity>,
-        collection: &CollectionSchedule,
-    ) -> Result<()> {
+    pub async fn publish_tree(&self, tree: &Tree, failed: &BTreeSet<Identity>) -> Result<()> {
         let merged =
             merge_trees(self.pass, &self.manifest.borrow().tree, self.select_copied(tree, failed));
         merged.validate()?;
@@ -167,11 +174,15 @@ impl<'a> ArchiveUpdate<'a> {
             if !self.is_changed.get() && manifest.tree == merged {
                 return Ok(());
             }
+            let backups = merged.entries.iter().filter(|(path, identity)| {
+                is_backup_path(path) && !tree.nodes.contains_key(identity)
+            });
+            manifest.replaced = Some(backups.map(|(_, &identity)| identity).collect());
             manifest.tree = merged;
         }
         self.save_manifest().await?;
         let manifest = self.manifest.take();
-        collection.collect_garbage(&self.bucket, &manifest).await
+        self.collection.collect_garbage(&self.bucket, &manifest).await
     }
 
     pub(super) fn allocate_object_name(&self) -> ObjectName {
@@ -300,6 +311,51 @@ impl<'a> ArchiveUpdate<'a> {
     }
 }
 
+#[async_trait(?Send)]
+impl TargetUpdate for ArchiveUpdate<'_> {
+    fn get_formation(&self) -> Option<Formation> {
+        self.manifest.borrow().formation
+    }
+
+    async fn list_copies(&self) -> Result<Vec<CopiedVersion>> {
+        let manifest = self.manifest.borrow();
+        let mut copies = Vec::from_iter(manifest.tree.entries.iter().map(|(path, &identity)| {
+            let node = &manifest.tree.nodes[&identity];
+            let version = node.get_file().map(|file| file.version);
+            let modified_unix_ns = Some(node.attributes.modified_unix_ns);
+            CopiedVersion { identity, path: path.clone(), version, modified_unix_ns }
+        }));
+        for (&identity, versions) in &manifest.contents {
+            let file = manifest.tree.nodes.get(&identity).and_then(|node| node.get_file());
+            let is_other = |version: &&u64| file.is_none_or(|file| file.version != **version);
+            copies.extend(versions.keys().filter(is_other).map(|&version| CopiedVersion {
+                identity,
+                path: String::new(),
+                version: Some(version),
+                modified_unix_ns: None,
+            }));
+        }
+        Ok(copies)
+    }
+
+    async fn open_copy(&self, copy: &CopiedVersion) -> Result<Option<Arc<dyn Content>>> {
+        let versions = self.manifest.borrow().contents.get(&copy.identity).cloned();
+        let record = versions.as_ref().and_then(|versions| versions.get(&copy.version?));
+        let Some(record) = record else { return Ok(None) };
+        Ok(Some(Arc::new(ArchiveContent::open(&self.bucket, record, Default::default()).await?)))
+    }
+
+    async fn apply_tree(
+        &self,
+        source: &dyn Source,
+        tree: &Tree,
+        formation: Option<Formation>,
+    ) -> Result<()> {
+        self.copy_contents(source, tree, formation).await;
+        self.publish_tree(tree, &BTreeSet::new()).await
+    }
+}
+
 struct CachedSource<'a, 'b> {
     update: &'b ArchiveUpdate<'a>,
     source: &'b dyn Source,
@@ -307,6 +363,10 @@ struct CachedSource<'a, 'b> {
 
 #[async_trait(?Send)]
 impl Source for CachedSource<'_, '_> {
+    async fn check_top(&self) -> Result<()> {
+        self.source.check_top().await
+    }
+
     async fn scan_tree(&self, pass: &Pass) -> Result<Tree> {
         self.source.scan_tree(pass).await
     }

@@ -18,7 +18,7 @@ use rustix::io::Errno;
 use rustix::process::geteuid;
 
 use super::scan::Scanner;
-use crate::tree::Attributes;
+use crate::tree::{Attributes, ROOT_OWNER};
 
 /// The limit of Linux for one value, and for the list of names.
 const MAX_EXTENDED_ATTRIBUTE_BYTES: usize = 64 << 10;
@@ -42,29 +42,38 @@ pub fn read_extended_attributes(file: &File) -> io::Result<BTreeMap<String, Byte
     names.filter(|name| is_copied_name(name)).map(read_value).collect()
 }
 
+/// Returns the mode that a pass gives the copy of an inode with `mode`.
+pub fn compute_local_mode(mode: u16, is_directory: bool, is_root: bool) -> u16 {
+    // Any other user needs these permissions for the next pass.
+    match (is_directory, is_root) {
+        (true, true) => mode,
+        (true, false) => mode | 0o700,
+        (false, true) => mode & 0o1777,
+        (false, false) => mode & 0o1777 | 0o400,
+    }
+}
+
 /// Changes the attributes of `path` that differ. Only root sets owners.
 pub fn set_attributes(scanner: &Scanner, path: &str, expected: &Attributes) -> Result<()> {
     let (parent, name) = scanner.top.open_parent(path)?;
     let (status, is_root) = (scanner.read_status(&*parent.0, name)?, geteuid().is_root());
     // The ID -1 means "unchanged" to the kernel.
     let owner = expected.owner.filter(|owner| ![owner.user_id, owner.group_id].contains(&u32::MAX));
-    if let Some(owner) = owner.filter(|&owner| is_root && owner != status.owner) {
+    let owner = owner.unwrap_or(ROOT_OWNER);
+    if is_root && owner != status.owner {
         let (user, group) = (Uid::from_raw(owner.user_id), Gid::from_raw(owner.group_id));
         let result = chownat(&*parent.0, name, Some(user), Some(group), AtFlags::SYMLINK_NOFOLLOW);
-        result.with_context(|| {
-            format!("cannot set the owner to {}:{}", owner.user_id, owner.group_id)
-        })?;
+        // A file system that maps root to another user gives that one each new inode.
+        if expected.owner.is_some() || result != Err(Errno::PERM) {
+            result.with_context(|| {
+                format!("cannot set the owner to {}:{}", owner.user_id, owner.group_id)
+            })?;
+        }
     }
     if status.file_type != FileType::Symlink {
         let file = parent.open_file(name, OFlags::RDONLY)?;
         set_extended_attributes(&file, &expected.extended)?;
-        // Any other user needs these permissions for the next pass.
-        let mode = match (status.is_directory(), is_root) {
-            (true, true) => expected.mode,
-            (true, false) => expected.mode | 0o700,
-            (false, true) => expected.mode & 0o1777,
-            (false, false) => expected.mode & 0o1777 | 0o400,
-        };
+        let mode = compute_local_mode(expected.mode, status.is_directory(), is_root);
         if scanner.read_status(&file, "")?.mode != mode {
             fchmod(&file, Mode::from_raw_mode(mode.into())).context("cannot set the mode")?;
         }

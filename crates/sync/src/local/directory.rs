@@ -6,7 +6,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use rustix::fs::{AtFlags, Dir, Mode, OFlags, mkdirat, openat, renameat, unlinkat};
+use rustix::fs::{AtFlags, Dir, FileType, Mode, OFlags, mkdirat, openat, renameat, unlinkat};
 use rustix::io::Errno;
 
 use crate::tree::split_path;
@@ -53,9 +53,18 @@ impl Directory {
 
     /// Returns the names of the entries, without `.` and `..`.
     pub fn list_names(&self) -> io::Result<Vec<Vec<u8>>> {
-        let names =
-            Dir::read_from(&*self.0)?.map(|entry| Ok(entry?.file_name().to_bytes().to_vec()));
-        names.filter(|name| !matches!(name.as_deref(), Ok(b"." | b".."))).collect()
+        Ok(self.list_inode_numbers()?.into_iter().map(|(name, ..)| name).collect())
+    }
+
+    /// Like [`Self::list_names`], with the inode number and the type that the directory has for each.
+    pub fn list_inode_numbers(&self) -> io::Result<Vec<(Vec<u8>, u64, FileType)>> {
+        let entries = Dir::read_from(&*self.0)?.map(|entry| {
+            let entry = entry?;
+            Ok((entry.file_name().to_bytes().to_vec(), entry.ino(), entry.file_type()))
+        });
+        entries
+            .filter(|entry| !matches!(entry, Ok((name, ..)) if name == b"." || name == b".."))
+            .collect()
     }
 
     /// Replaces the file `name` atomically and durably.

@@ -13,6 +13,7 @@ use rustix::fs::OFlags;
 use serde::{Deserialize, Serialize};
 
 use super::directory::{Directory, skip_missing};
+use crate::mirror::Placements;
 use crate::tree::Identity;
 
 const FILE_NAME: &str = "journal";
@@ -31,6 +32,8 @@ pub struct Record {
     /// Of an incomplete file: the length of its verified prefix.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub checkpoint: Option<u64>,
+    #[serde(default)]
+    pub placements: Placements,
 }
 
 pub struct Journal {
@@ -41,15 +44,11 @@ pub struct Journal {
 impl Journal {
     /// Loads the records of `inodes`, and rewrites the file if that discards most of it.
     pub fn open(directory: &Directory, inodes: &BTreeSet<Identity>) -> Result<Self> {
-        let mut text = Vec::new();
-        if let Some(mut file) = skip_missing(directory.open_file(FILE_NAME, OFlags::RDONLY))? {
-            file.read_to_end(&mut text)?;
-        }
-        let lines = Vec::from_iter(text.split(|&byte| byte == b'\n'));
-        let records = lines.iter().filter_map(|line| serde_json::from_slice::<Record>(line).ok());
-        let records = records.filter(|record| inodes.contains(&record.inode));
-        let records = BTreeMap::from_iter(records.map(|record| (record.inode, record)));
-        if !text.ends_with(b"\n") || lines.len() > 2 * records.len() {
+        let text = read_text(directory)?;
+        let mut records = decode_records(&text);
+        records.retain(|inode, _| inodes.contains(inode));
+        let line_count = text.iter().filter(|&&byte| byte == b'\n').count();
+        if !text.ends_with(b"\n") || line_count >= 2 * records.len() {
             let lines: Result<Vec<_>> = records.values().map(encode_record).collect();
             directory.replace_file(FILE_NAME, &lines?.concat())?;
         }
@@ -72,6 +71,25 @@ impl Journal {
         }
         Ok(())
     }
+}
+
+/// Returns the records by inode.
+pub fn read_records(directory: &Directory) -> Result<BTreeMap<Identity, Record>> {
+    Ok(decode_records(&read_text(directory)?))
+}
+
+fn read_text(directory: &Directory) -> Result<Vec<u8>> {
+    let mut text = Vec::new();
+    if let Some(mut file) = skip_missing(directory.open_file(FILE_NAME, OFlags::RDONLY))? {
+        file.read_to_end(&mut text)?;
+    }
+    Ok(text)
+}
+
+fn decode_records(text: &[u8]) -> BTreeMap<Identity, Record> {
+    let lines = text.split(|&byte| byte == b'\n');
+    let records = lines.filter_map(|line| serde_json::from_slice::<Record>(line).ok());
+    records.map(|record| (record.inode, record)).collect()
 }
 
 fn encode_record(record: &Record) -> Result<Vec<u8>> {

@@ -23,6 +23,8 @@ pub struct Status {
     pub modified_unix_ns: i64,
     /// The time of the last change of the content or an attribute, which no program can set.
     pub changed_unix_ns: u64,
+    /// 0 if the file system does not record it.
+    pub created_unix_ns: i64,
     pub device_number: u32,
 }
 
@@ -60,6 +62,7 @@ impl Scanner {
             size: status.stx_size,
             modified_unix_ns: convert_time(status.stx_mtime),
             changed_unix_ns: convert_time(status.stx_ctime) as u64,
+            created_unix_ns: convert_time(status.stx_btime),
             device_number: makedev(status.stx_rdev_major, status.stx_rdev_minor) as u32,
         })
     }
@@ -86,6 +89,54 @@ impl Scanner {
             }
         }
         Ok((entries, errors))
+    }
+
+    /// Returns whether `entries`, which were listed from the top after `start_unix_ns`, may lack the
+    /// current path of an older inode. Only a rename or a link during the listing causes that.
+    pub fn has_missed_rename(
+        &self,
+        entries: &BTreeMap<String, Identity>,
+        start_unix_ns: i64,
+    ) -> bool {
+        let mut directories = vec![String::new()];
+        while let Some(path) = directories.pop() {
+            let listing = self.top.open_directory(&path);
+            let (directory, names) = match listing.and_then(|directory| {
+                let names = directory.list_inode_numbers()?;
+                Ok((directory, names))
+            }) {
+                Ok(listing) => listing,
+                Err(error) if error.kind() == io::ErrorKind::NotFound => return true,
+                // The first listing has reported it.
+                Err(_) => continue,
+            };
+            for (name, number, file_type) in names {
+                let Ok(name) = String::from_utf8(name) else { continue };
+                let child_path = join_path(&path, &name);
+                if child_path == RESERVED_NAME
+                    || StorePath::parse(&format!("/{child_path}")).is_err()
+                {
+                    continue;
+                }
+                let listed = entries.get(&child_path);
+                let mut is_directory = file_type == FileType::Directory;
+                if file_type == FileType::Unknown
+                    || listed.is_none_or(|listed| listed.get_number() != number)
+                {
+                    let status = match skip_missing(self.read_status(&*directory.0, &name)) {
+                        Ok(Some(status)) => status,
+                        Ok(None) => return true,
+                        Err(_) => continue,
+                    };
+                    if listed != Some(&status.identity) && status.created_unix_ns < start_unix_ns {
+                        return true;
+                    }
+                    is_directory = status.is_directory();
+                }
+                directories.extend(is_directory.then_some(child_path));
+            }
+        }
+        false
     }
 
     fn list_directory(&self, path: &str, errors: &mut ScanErrors) -> Result<Vec<(String, Status)>> {

@@ -1,7 +1,7 @@
 //! Reads a local directory. If it has an archive, that adds the tags and the attributes.
 
 use std::cell::RefCell;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
@@ -9,18 +9,20 @@ use std::time::{Duration, SystemTime};
 use anyhow::{Context, Result, anyhow};
 use async_trait::async_trait;
 use piecelog_proto::namespace::SpecialKind;
-use rustix::fs::{FileType, OFlags, readlinkat};
+use rustix::fs::{FileType, OFlags, SeekFrom, readlinkat, seek};
 
 use super::attributes::read_extended_attributes;
+use super::backup::{Backup, Entries, check_enclosing_backup};
 use super::content::LocalContent;
 use super::directory::{Directory, skip_missing};
-use super::scan::{Scanner, Status};
-use super::target::is_local_kind;
-use crate::archive::{Archive, DirectoryBucket};
+use super::scan::{ScanErrors, Scanner, Status};
+use crate::archive::Archive;
 use crate::content::{Content, Source, SourceChanged, run_blocking};
 use crate::pass::Pass;
 use crate::tree::{Attributes, FileState, Identity, Kind, Node, Tags, Tree, is_reserved_name};
 
+/// The most listings of a scan that renames overtake.
+const MAX_LISTING_COUNT: usize = 3;
 /// The change time of a file advances in steps of up to this length.
 const CHANGE_TIME_RESOLUTION: Duration = Duration::from_millis(20);
 
@@ -44,32 +46,41 @@ impl LocalSource {
 
 #[async_trait(?Send)]
 impl Source for LocalSource {
+    async fn check_top(&self) -> Result<()> {
+        let path = self.path.clone();
+        run_blocking(move || Directory::open(&path).map(drop)).await
+    }
+
     async fn scan_tree(&self, pass: &Pass) -> Result<Tree> {
         let path = self.path.clone();
-        let (scanner, bucket, entries, errors) = run_blocking(move || {
+        let (scanner, entries, errors) = run_blocking(move || {
             let scanner = Scanner::new(Directory::open(&path)?)?;
-            let bucket = DirectoryBucket::open_for_reading(&scanner.top)?;
-            let (statuses, mut errors) = scanner.list_entries("")?;
-            let mut entries = BTreeMap::new();
-            for (path, status) in statuses {
-                match read_node(&scanner, &path, &status) {
-                    Ok(node) => entries.extend(node.map(|node| (path, (status, node)))),
-                    Err(error) if path.is_empty() => return Err(error),
-                    Err(error) => errors.push((path, error)),
-                }
-            }
-            Ok((scanner, bucket, entries, errors))
+            read_entries(&scanner).map(|(entries, errors)| (scanner, entries, errors))
         })
         .await?;
         errors.iter().for_each(|(path, error)| pass.record_failure(path, error));
-        let archive = match bucket {
-            Some(bucket) => Archive::load(Arc::new(bucket)).await?,
-            None => None,
+        let backup = Backup::load(&scanner).await?;
+        let entries = match &backup {
+            Some(backup) => backup.identify_entries(pass, entries),
+            None => {
+                pass.check_result("", check_enclosing_backup(&self.path).await);
+                entries
+                    .into_iter()
+                    .map(|(path, (status, node))| (path, (status.identity, Some(status), node)))
+                    .collect()
+            }
         };
-        let mut scan = Scan { scanner, archive, files: BTreeMap::new() };
-        let tree = scan.build_tree(entries);
+        let (mut tree, mut files) = (Tree::default(), BTreeMap::new());
+        for (path, (identity, status, node)) in entries {
+            if tree.has_parent_directory(&path) {
+                tree.insert_entry(&path, identity, &node);
+                let file = status.zip(node.get_file());
+                files.extend(file.map(|(status, file)| (identity, (path, status, file.version))));
+            }
+        }
         tree.get_node("").with_context(SourceChanged::default)?;
-        self.scan.replace(Some(Arc::new(scan)));
+        let archive = backup.map(Backup::into_archive);
+        self.scan.replace(Some(Arc::new(Scan { scanner, archive, files })));
         Ok(tree)
     }
 
@@ -96,6 +107,10 @@ impl Source for LocalSource {
         let file = run_blocking(move || {
             let file = skip_missing(scan.scanner.top.open_file(&path, OFlags::RDONLY))?;
             let file = file.with_context(SourceChanged::default)?;
+            // After this, the next write through a mapping changes the change time too.
+            let _ = file.sync_data();
+            // This waits for a running `write`, which has set the change time at its start.
+            let _ = seek(&file, SeekFrom::Data(0));
             anyhow::ensure!(
                 scan.scanner.read_status(&file, "")? == status,
                 SourceChanged::default()
@@ -107,79 +122,42 @@ impl Source for LocalSource {
     }
 }
 
-impl Scan {
-    /// An entry takes the identity and the tags that the manifest has for its path, and its version
-    /// and attributes too if it is unchanged.
-    fn build_tree(&mut self, entries: BTreeMap<String, (Status, Node)>) -> Tree {
-        let empty_tree = Tree::default();
-        let archived = self.archive.as_ref().map_or(&empty_tree, Archive::get_tree);
-        let find_archived =
-            |path: &str| Some((*archived.entries.get(path)?, archived.get_node(path)?));
-        let mut inodes = BTreeMap::new();
-        for (path, (status, node)) in &entries {
-            if let Some((identity, archived)) =
-                find_archived(path).filter(|(_, archived)| is_unchanged(node, archived))
-            {
-                inodes.entry(status.identity).or_insert((identity, archived.clone()));
+/// Lists the tree until no rename has hidden an entry from the listing.
+fn read_entries(scanner: &Scanner) -> Result<(Entries, ScanErrors)> {
+    let mut attempt_count = 0;
+    loop {
+        let start_time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+        let (statuses, mut errors) = scanner.list_entries("")?;
+        let (mut entries, mut identities) = (BTreeMap::new(), BTreeMap::new());
+        for (path, status) in statuses {
+            match read_node(scanner, &path, &status) {
+                Ok(None) if !is_temporary_path(&path) => continue,
+                Ok(node) => entries.extend(node.map(|node| (path.clone(), (status, node)))),
+                Err(error) if path.is_empty() => return Err(error),
+                Err(error) => errors.push((path.clone(), error)),
             }
-        }
-        let mut used = BTreeSet::from_iter(inodes.values().map(|(identity, _)| *identity));
-        for (path, (status, node)) in &entries {
-            if let Some((identity, archived)) = find_archived(path)
-                && let (Kind::File(file), Kind::File(archived)) = (&node.kind, &archived.kind)
-                && !inodes.contains_key(&status.identity)
-                && used.insert(identity)
-            {
-                let kind = Kind::File(FileState { tags: archived.tags.clone(), ..file.clone() });
-                inodes.insert(
-                    status.identity,
-                    (identity, Node { kind, attributes: node.attributes.clone() }),
-                );
+            if [i64::MIN, i64::MAX].contains(&status.modified_unix_ns) {
+                errors.push((
+                    path.clone(),
+                    anyhow!("the modification time is not in the years 1678 to 2261"),
+                ));
             }
+            identities.insert(path, status.identity);
         }
-        let mut tree = Tree::default();
-        for (path, (status, node)) in entries {
-            if tree.has_parent_directory(&path) {
-                let (identity, node) =
-                    inodes.entry(status.identity).or_insert((status.identity, node));
-                tree.insert_entry(&path, *identity, node);
-                self.files
-                    .extend(node.get_file().map(|file| (*identity, (path, status, file.version))));
-            }
-        }
-        for (path, identity) in &archived.entries {
-            if tree.entries.contains_key(path) || !tree.has_parent_directory(path) {
+        attempt_count += 1;
+        if scanner.has_missed_rename(&identities, start_time.as_nanos() as i64) {
+            if attempt_count < MAX_LISTING_COUNT {
                 continue;
             }
-            match restore_missing_node(&archived.nodes[identity]) {
-                Some(node) if !used.contains(identity) => tree.insert_entry(path, *identity, &node),
-                _ => tracing::warn!(path, "the manifest has an entry that the directory lacks"),
-            }
+            // The failure keeps the pass from removing the copy of the missed inode.
+            errors.push((String::new(), SourceChanged::default().into()));
         }
-        tree
+        return Ok((entries, errors));
     }
 }
 
-/// Returns what the archive alone has of an inode. A file ends at its highest tagged version.
-fn restore_missing_node(node: &Node) -> Option<Node> {
-    let mut node = node.clone();
-    match &mut node.kind {
-        Kind::File(file) => file.version = file.list_tagged_versions().pop_last()?,
-        Kind::Directory(_) => {}
-        kind if is_local_kind(kind) => return None,
-        _ => {}
-    }
-    Some(node)
-}
-
-fn is_unchanged(node: &Node, archived: &Node) -> bool {
-    match (&node.kind, &archived.kind) {
-        (Kind::File(file), Kind::File(archived_file)) => {
-            file.size == archived_file.size
-                && node.attributes.modified_unix_ns == archived.attributes.modified_unix_ns
-        }
-        _ => node.is_directory() && archived.is_directory() || node.kind == archived.kind,
-    }
+fn is_temporary_path(path: &str) -> bool {
+    path.split('/').any(is_reserved_name)
 }
 
 /// Returns `None` for an entry that has been removed, or that is a temporary one of a store.

@@ -1,5 +1,6 @@
 //! Writes a tree to a local directory.
 
+use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::path::PathBuf;
@@ -21,10 +22,13 @@ use super::journal::{Journal, Record};
 use super::scan::{Scanner, Status};
 use super::writer::stage_file;
 use crate::archive::{ArchiveUpdate, CollectionSchedule, DirectoryBucket};
-use crate::content::{Source, Target, run_blocking};
-use crate::mirror::{Entry, Mirror, Removals, Staging, update_mirror};
+use crate::content::{Content, Source, Target, TargetUpdate, run_blocking};
+use crate::lineage::{CopiedVersion, Formation};
+use crate::mirror::{
+    Entry, Mirror, Placements, Removals, Staging, disown_displaced_entries, update_mirror,
+};
 use crate::pass::Pass;
-use crate::tree::{Attributes, Identity, Kind, Node, RESERVED_NAME, Tree};
+use crate::tree::{Attributes, Identity, Kind, Node, RESERVED_NAME, Tree, split_path};
 
 const STAGING_DIRECTORY_NAME: &str = "staging";
 
@@ -35,11 +39,7 @@ pub struct LocalTarget {
 
 #[async_trait(?Send)]
 impl Target for LocalTarget {
-    async fn apply_tree(&self, pass: &Pass, source: &dyn Source, tree: &Tree) -> Result<()> {
-        ensure!(
-            !tree.entries.contains_key(RESERVED_NAME),
-            "the source has an entry {RESERVED_NAME:?}, whose name a local target reserves"
-        );
+    async fn begin_update<'a>(&'a self, pass: &'a Pass) -> Result<Box<dyn TargetUpdate + 'a>> {
         let path = self.path.clone();
         let (top, bucket) = run_blocking(move || {
             std::fs::create_dir_all(&path)
@@ -48,23 +48,73 @@ impl Target for LocalTarget {
             Ok((top.clone(), Arc::new(DirectoryBucket::open_for_writing(&top)?)))
         })
         .await?;
-        let update = ArchiveUpdate::begin(pass, bucket.clone(), false).await?;
-        update.copy_contents(source, tree).await;
+        let archive = ArchiveUpdate::begin(pass, bucket.clone(), false, &self.collection).await?;
+        Ok(Box::new(LocalUpdate { pass, top, bucket, archive }))
+    }
+}
+
+struct LocalUpdate<'a> {
+    pass: &'a Pass,
+    top: Directory,
+    bucket: Arc<DirectoryBucket>,
+    archive: ArchiveUpdate<'a>,
+}
+
+#[async_trait(?Send)]
+impl TargetUpdate for LocalUpdate<'_> {
+    fn get_formation(&self) -> Option<Formation> {
+        self.archive.get_formation()
+    }
+
+    async fn list_copies(&self) -> Result<Vec<CopiedVersion>> {
+        self.archive.list_copies().await
+    }
+
+    async fn open_copy(&self, copy: &CopiedVersion) -> Result<Option<Arc<dyn Content>>> {
+        if let Some(content) = self.archive.open_copy(copy).await? {
+            return Ok(Some(content));
+        }
+        let (top, path) = (self.top.clone(), copy.path.clone());
+        let file = run_blocking(move || {
+            let Ok(file) = top.open_file(&path, OFlags::RDONLY) else { return Ok(None) };
+            Ok(Some((Scanner::new(top)?.read_status(&file, "")?, file)))
+        });
+        let is_unchanged = |status: &Status| {
+            status.file_type == FileType::RegularFile
+                && Some(status.modified_unix_ns) == copy.modified_unix_ns
+        };
+        let file = file.await?.filter(|(status, _)| is_unchanged(status));
+        Ok(file.map(|(status, file)| {
+            Arc::new(LocalContent { file: file.into(), size: status.size, state: None }) as _
+        }))
+    }
+
+    async fn apply_tree(
+        &self,
+        source: &dyn Source,
+        tree: &Tree,
+        formation: Option<Formation>,
+    ) -> Result<()> {
+        ensure!(
+            !tree.entries.contains_key(RESERVED_NAME),
+            "the source has an entry {RESERVED_NAME:?}, whose name a local target reserves"
+        );
+        let (pass, top, bucket) = (self.pass, self.top.clone(), self.bucket.clone());
+        self.archive.copy_contents(source, tree, formation).await;
         let (directory, statuses) = run_blocking(|| OpenDirectory::open(top, bucket)).await?;
-        let mirror = LocalMirror { pass, directory: Arc::new(directory), statuses };
-        let entries =
-            mirror.statuses.iter().map(|(path, status)| (path.clone(), mirror.build_entry(status)));
-        let source = update.cache_source(source);
-        let failed = update_mirror(
-            pass,
-            &source,
-            &select_local_entries(tree),
-            &mirror,
-            entries.collect(),
-            Removals::default(),
-        )
-        .await;
-        update.publish_tree(tree, &failed, &self.collection).await
+        let directories = statuses.iter().filter(|(_, status)| status.is_directory());
+        let directories = directories.map(|(path, status)| (path.clone(), status.identity));
+        let directories = RefCell::new(directories.collect());
+        let mirror = LocalMirror { pass, directory: Arc::new(directory), statuses, directories };
+        let entries = mirror.statuses.iter();
+        let mut entries = entries
+            .map(|(path, status)| (path.clone(), mirror.build_entry(path, status)))
+            .collect();
+        disown_displaced_entries(&mut entries, tree);
+        let (source, local_tree) = (self.archive.cache_source(source), select_local_entries(tree));
+        let failed =
+            update_mirror(pass, &source, &local_tree, &mirror, entries, Removals::default()).await;
+        self.archive.publish_tree(tree, &failed).await
     }
 }
 
@@ -160,16 +210,27 @@ struct LocalMirror<'a> {
     directory: Arc<OpenDirectory>,
     /// The entries at the start of the pass.
     statuses: BTreeMap<String, Status>,
+    /// The scanned directories and the created ones.
+    directories: RefCell<BTreeMap<String, Identity>>,
 }
 
 impl LocalMirror<'_> {
-    fn build_entry(&self, status: &Status) -> Entry {
+    /// A temporary path has none.
+    fn find_placement<'a>(&self, path: &'a str) -> Option<(Identity, &'a str)> {
+        Some((*self.directories.borrow().get(split_path(path).0)?, path))
+    }
+
+    fn build_entry(&self, path: &str, status: &Status) -> Entry {
         let record = self.directory.journal.get_record(status.identity);
         let record = record.filter(|record| record.source == self.pass.hash_source_name());
         let is_modified = |record: &Record| {
             !status.is_directory() && !record.stamps.contains(&status.get_stamp())
         };
+        let placements =
+            record.as_ref().map(|record| &record.placements).zip(self.find_placement(path));
         Entry {
+            is_displaced: placements
+                .is_some_and(|(placements, entry)| !placements.contains_entry(entry)),
             inode: status.identity,
             is_directory: status.is_directory(),
             is_modified: record.as_ref().is_some_and(is_modified),
@@ -178,14 +239,21 @@ impl LocalMirror<'_> {
     }
 
     /// The caller sets `inode`.
-    fn build_record(&self, origin: Identity, node: &Node) -> Record {
+    fn build_record(&self, origin: Identity, node: &Node, paths: &[&str]) -> Record {
         let (source, version) =
             (self.pass.hash_source_name(), node.get_file().map_or(0, |file| file.version));
-        Record { inode: origin, source, origin, version, stamps: Vec::new(), checkpoint: None }
+        let placements = Placements::new(paths.iter().filter_map(|path| self.find_placement(path)));
+        let (stamps, checkpoint) = Default::default();
+        Record { inode: origin, source, origin, version, stamps, checkpoint, placements }
     }
 
-    async fn complete_inode(&self, path: &str, identity: Identity, node: &Node) -> Result<()> {
-        let (path, record) = (path.to_owned(), self.build_record(identity, node));
+    async fn complete_inode(
+        &self,
+        path: &str,
+        (identity, node): (Identity, &Node),
+        paths: &[&str],
+    ) -> Result<()> {
+        let (path, record) = (path.to_owned(), self.build_record(identity, node, paths));
         let attributes = node.attributes.clone();
         self.directory
             .run_blocking(move |directory| directory.complete_inode(&path, &attributes, record))
@@ -250,8 +318,12 @@ impl LocalMirror<'_> {
 
 #[async_trait(?Send)]
 impl Mirror for LocalMirror<'_> {
+    fn get_private_directory(&self) -> Option<String> {
+        Some(format!("{RESERVED_NAME}/{STAGING_DIRECTORY_NAME}"))
+    }
+
     fn get_temporary_prefix(&self) -> String {
-        format!("{RESERVED_NAME}/{STAGING_DIRECTORY_NAME}/")
+        format!("{:016x}-", self.pass.hash_source_name())
     }
 
     fn find_staging_directory<'a>(&self, _: &'a str) -> &'a str {
@@ -259,17 +331,32 @@ impl Mirror for LocalMirror<'_> {
     }
 
     async fn create_directory(&self, path: &str) -> Result<()> {
-        self.run_in_parent(path, |parent, name| Ok(mkdirat(parent, name, Mode::RWXU)?)).await
+        let scanner = self.directory.scanner.clone();
+        let create_directory = move |parent: &File, name: &str| {
+            mkdirat(parent, name, Mode::RWXU)?;
+            Ok(scanner.read_status(parent, name)?.identity)
+        };
+        let identity = self.run_in_parent(path, create_directory).await?;
+        self.directories.borrow_mut().insert(path.to_owned(), identity);
+        Ok(())
+    }
+
+    async fn update_access(&self, path: &str, attributes: &Attributes) -> Result<()> {
+        let (path, attributes) = (path.to_owned(), attributes.clone());
+        let update =
+            move |directory: &OpenDirectory| set_attributes(&directory.scanner, &path, &attributes);
+        self.directory.run_blocking(update).await
     }
 
     async fn update_directory(&self, path: &str, identity: Identity, node: &Node) -> Result<()> {
-        self.complete_inode(path, identity, node).await
+        self.complete_inode(path, (identity, node), &[path]).await
     }
 
     async fn update_inode(
         &self,
         source: &dyn Source,
         (identity, node): (Identity, &Node),
+        paths: &[&str],
         existing: Option<(&str, &Entry)>,
         staging: Staging<'_>,
     ) -> Result<bool> {
@@ -277,7 +364,7 @@ impl Mirror for LocalMirror<'_> {
         if let Some((path, entry)) = existing.filter(|(_, entry)| !entry.is_modified) {
             let (record, status, content) = self.open_copy(path, entry).await?;
             if self.is_current(path, &record, &status, &node.kind).await? {
-                return self.complete_inode(path, identity, node).await.map(|()| false);
+                return self.complete_inode(path, (identity, node), paths).await.map(|()| false);
             }
             base = content.map(|content| (content, record.version));
         }
@@ -287,7 +374,7 @@ impl Mirror for LocalMirror<'_> {
         match node.kind.clone() {
             Kind::File(file) => {
                 let content = source.open_content(identity, file.version).await?;
-                let version = (content, self.build_record(identity, node));
+                let version = (content, self.build_record(identity, node, paths));
                 stage_file(self.pass, &self.directory, staging, version, base).await?;
             }
             Kind::SymbolicLink(target) => {
@@ -303,7 +390,7 @@ impl Mirror for LocalMirror<'_> {
             }
             Kind::Directory(_) => bail!("a directory cannot be staged"),
         }
-        self.complete_inode(staging.path, identity, node).await.map(|()| true)
+        self.complete_inode(staging.path, (identity, node), paths).await.map(|()| true)
     }
 
     async fn create_link(&self, path: &str, temporary_path: &str) -> Result<()> {

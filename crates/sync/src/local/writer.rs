@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use async_trait::async_trait;
-use rustix::fs::{OFlags, ioctl_ficlone};
+use rustix::fs::{Mode, OFlags, fchmod, ioctl_ficlone};
 
 use super::content::{LocalContent, list_data_ranges};
 use super::journal::Record;
@@ -35,6 +35,13 @@ pub async fn stage_file(
     let (path, is_resumed) = (staging.path.to_owned(), staging.is_resumed);
     let (file, status) = directory
         .run_blocking(move |directory| {
+            if is_resumed {
+                // The earlier pass may have set the final mode.
+                fchmod(
+                    directory.scanner.top.open_file(&path, OFlags::RDONLY)?,
+                    Mode::RUSR | Mode::WUSR,
+                )?;
+            }
             let flags = if is_resumed { OFlags::empty() } else { OFlags::CREATE | OFlags::EXCL };
             let file = directory.scanner.top.open_file(&path, OFlags::RDWR | flags)?;
             let status = directory.scanner.read_status(&file, "")?;
@@ -64,16 +71,19 @@ pub async fn stage_file(
         }
         match copied_file.filter(|_| base_size > 0) {
             Some(copied_file) => copy_sparse_file(&copied_file, &file, base_size),
-            None => Ok(file.set_len(base_size)?),
+            None => Ok(file.set_len(base_size).map(|()| 0)?),
         }
     };
-    directory.run_blocking(prepare_file).await?;
+    let _permit = pass.admit_local_copy(base_size).await?;
+    let copied_bytes = directory.run_blocking(prepare_file).await?;
+    pass.progress.update_counts(|counts| counts.duplicated_bytes += copied_bytes);
     run_transfer(pass, plan, &writer).await
 }
 
-/// Shares the blocks of `source` if the file system can.
-fn copy_sparse_file(mut source: &File, mut target: &File, size: u64) -> Result<()> {
+/// Shares the blocks of `source` if the file system can. Returns the bytes that it has written.
+fn copy_sparse_file(mut source: &File, mut target: &File, size: u64) -> Result<u64> {
     target.set_len(0)?;
+    let mut byte_count = 0;
     if ioctl_ficlone(target, source).is_err() {
         for range in list_data_ranges(source, 0..size)? {
             source.seek(SeekFrom::Start(range.start))?;
@@ -84,9 +94,11 @@ fn copy_sparse_file(mut source: &File, mut target: &File, size: u64) -> Result<(
                 copied_length == length,
                 "the file at the target was truncated during the copy"
             );
+            byte_count += length;
         }
     }
-    Ok(target.set_len(size)?)
+    target.set_len(size)?;
+    Ok(byte_count)
 }
 
 #[async_trait(?Send)]

@@ -3,32 +3,39 @@
 //! A tag can record only the live tree. So a pass *replays* the missing tags in their order: it
 //! makes the directory equal to the tree of each, and tags it.
 
+use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
+use std::time::{Duration, Instant, SystemTime};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use piecelog_client::{Client, ErrorKind, InodeId, NewTag};
 use piecelog_proto::directory_tags::{DirectoryTag, TaggedEntry, TreeKey, TreeSelection};
-use piecelog_proto::namespace::NamespaceChange;
+use piecelog_proto::path::is_temporary_name;
 
+use super::file::compute_ttl_tolerance;
 use super::locate_entry;
+use super::lock::TargetLock;
 use super::marker::{Marker, hash_tag_name};
 use super::scan::{InodeState, list_entries};
 use super::target::StoreMirror;
 use crate::content::Source;
-use crate::mirror::{Mirror, OVERWRITE_HINT, Removals, update_mirror};
+use crate::mirror::{Entry, Mirror, OVERWRITE_HINT, Placements, Removals, update_mirror};
 use crate::pass::Pass;
-use crate::tree::{
-    Identity, Kind, Tag, Tags, Tree, is_reserved_name, is_within, list_ancestors, split_path,
-};
+use crate::tree::{Identity, Kind, Tag, Tags, Tree, is_reserved_name, is_within, list_ancestors};
+
+/// The replay of one tag can give the copy of another tagged directory a new origin.
+const MAX_ROUND_COUNT: usize = 3;
 
 pub struct Replay<'a> {
-    pub pass: &'a Pass,
-    pub source: &'a dyn Source,
+    pass: &'a Pass,
+    source: &'a dyn Source,
     /// The live tree of the source.
-    pub tree: &'a Tree,
-    pub client: &'a Client,
-    pub top: InodeId,
+    tree: &'a Tree,
+    lock: &'a TargetLock<'a>,
+    client: &'a Client,
+    top: InodeId,
+    start_time: Instant,
+    has_changed_target: Cell<bool>,
 }
 
 struct MissingTag<'a> {
@@ -39,18 +46,78 @@ struct MissingTag<'a> {
 }
 
 impl<'a> Replay<'a> {
-    pub async fn copy_directory_tags(&self) -> Result<()> {
-        self.move_tagged_directories(self.tree).await?;
-        let (mut missing, mut failed_paths) = (self.list_missing_tags().await?, BTreeSet::new());
-        if missing.is_empty() {
-            return Ok(());
+    pub fn new(
+        pass: &'a Pass,
+        source: &'a dyn Source,
+        tree: &'a Tree,
+        lock: &'a TargetLock<'a>,
+    ) -> Self {
+        let (client, top, start_time) = (lock.client, lock.top, Instant::now());
+        Self {
+            pass,
+            source,
+            tree,
+            lock,
+            client,
+            top,
+            start_time,
+            has_changed_target: Cell::new(false),
         }
-        missing.sort_by_key(|missing| missing.tag.version);
-        self.replay_tags(missing, &mut failed_paths).await;
+    }
+
+    pub fn has_changed_target(&self) -> bool {
+        self.has_changed_target.get()
+    }
+
+    pub async fn copy_directory_tags(&self) -> Result<()> {
+        let mut failed_paths = BTreeSet::new();
         self.move_tagged_directories(self.tree).await?;
-        // The tag of a parent may have removed a directory with its tags. Now parents come first.
-        self.replay_tags(self.list_missing_tags().await?, &mut failed_paths).await;
+        for round in 0..MAX_ROUND_COUNT {
+            let mut missing = self.list_missing_tags().await?;
+            missing.retain(|missing| !failed_paths.contains(missing.path));
+            if missing.is_empty() {
+                break;
+            }
+            // In a later round, parents come first, so that none changes a finished directory.
+            if round == 0 {
+                missing.sort_by_key(|missing| missing.tag.version);
+            }
+            self.has_changed_target.set(true);
+            self.replay_tags(missing, &mut failed_paths).await;
+            self.move_tagged_directories(self.tree).await?;
+        }
         Ok(())
+    }
+
+    /// Records a failure for each tag that the target lacks at the end of a pass without failures.
+    pub async fn report_missing_tags(&self) -> Result<()> {
+        if self.has_changed_target() && !self.pass.has_failures() {
+            for MissingTag { path, name, .. } in self.list_missing_tags().await? {
+                self.pass.record_failure(path, &anyhow!("the target lacks the tag {name:?}"));
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the TTL that `tag` has now. It runs only in a store.
+    fn compute_ttl(&self, tag: &Tag) -> Option<Duration> {
+        let elapsed = self.source.as_store().map(|_| self.start_time.elapsed()).unwrap_or_default();
+        tag.ttl_seconds.map(|seconds| Duration::from_secs(seconds).saturating_sub(elapsed))
+    }
+
+    /// Only a replay changes the TTL of a copy, so this tolerates all that the passing time explains.
+    fn has_current_ttl(&self, tag: &Tag, copy: &DirectoryTag) -> bool {
+        let (Some(expected), Some(actual)) = (self.compute_ttl(tag), copy.ttl) else {
+            return tag.ttl_seconds.is_none() && copy.ttl.is_none();
+        };
+        let created_time = SystemTime::UNIX_EPOCH + Duration::from_millis(copy.created_unix_ms);
+        let paused_time = match self.source.as_store() {
+            Some(_) => Duration::ZERO,
+            None => created_time.elapsed().unwrap_or_default().min(expected / 2),
+        };
+        let tolerance = compute_ttl_tolerance(actual);
+        expected <= actual + paused_time + tolerance
+            && actual <= expected + self.pass.start_time.elapsed() + tolerance
     }
 
     /// The later tags of a directory wait for one that has failed, which keeps their order.
@@ -77,10 +144,12 @@ impl<'a> Replay<'a> {
             let is_copied = |(name, tag): &(&String, &Tag)| {
                 copies.get(*name).is_some_and(|copy| {
                     versions.get(&tag.version) == Some(&copy.key.version.0)
-                        && copy.ttl.is_some() == tag.ttl_seconds.is_some()
+                        && copy.lost_file_count == 0
+                        && self.has_current_ttl(tag, copy)
                 })
             };
             let mut tags = Vec::from_iter(tags);
+            tags.retain(|(_, tag)| self.compute_ttl(tag) != Some(Duration::ZERO));
             tags.sort_by_key(|(_, tag)| tag.version);
             let tags = tags.into_iter().skip_while(is_copied);
             missing.extend(tags.map(|(name, &tag)| MissingTag { path, directory, name, tag }));
@@ -124,8 +193,8 @@ impl<'a> Replay<'a> {
             let (mirror, entries) = match &mut scan {
                 Some(scan) => scan,
                 None => {
-                    let mirror = StoreMirror::scan(self.pass, self.client, self.top, "").await?;
-                    let entries = mirror.list_entries();
+                    let mirror = StoreMirror::scan(self.pass, self.lock, "").await?;
+                    let entries = mirror.list_entries(self.tree);
                     scan.insert((mirror, entries))
                 }
             };
@@ -133,6 +202,7 @@ impl<'a> Replay<'a> {
                 entry.is_directory && entry.origin == Some(directory) && !is_within(path, old_path)
             });
             let Some((old_path, _)) = copy else { continue };
+            self.has_changed_target.set(true);
             let ancestors = Vec::from_iter(list_ancestors(path).skip(1));
             for ancestor in ancestors.into_iter().rev().filter(|path| !entries.contains_key(*path))
             {
@@ -140,14 +210,8 @@ impl<'a> Replay<'a> {
                 mirror.create_directory(ancestor).await?;
                 mirror.update_directory(ancestor, identity, &tree.nodes[&identity]).await?;
             }
-            let source = locate_entry(self.top, old_path)?;
-            self.client
-                .change_namespace(NamespaceChange::Rename {
-                    source,
-                    target: location,
-                    replace: false,
-                })
-                .await?;
+            mirror.add_placement(old_path, path).await?;
+            mirror.rename_entry(old_path, path, None).await?;
             scan = None;
         }
         Ok(())
@@ -158,8 +222,19 @@ impl<'a> Replay<'a> {
         let tagged = self.source.load_tagged_tree(*directory, tag.version).await?;
         let tree = self.embed_tree(path, &tagged);
         self.move_tagged_directories(&tree).await?;
-        let mirror = StoreMirror::scan(pass, self.client, self.top, path).await?;
-        let entries = mirror.list_entries();
+        let mirror = StoreMirror::scan(pass, self.lock, path).await?;
+        let entries = mirror.list_entries(&tree);
+        let is_refused = |(entry_path, entry): &(&String, &Entry)| {
+            !entry.is_directory && !entry.is_owned() && tree.entries.contains_key(*entry_path)
+        };
+        // A replay that cannot end would leave the live tree with old files of this tag.
+        if let Some((entry_path, _)) = entries.iter().find(is_refused) {
+            ensure!(
+                pass.options.overwrite,
+                "the target has {entry_path:?}, which was not copied from this source or has \
+                 changed since; {OVERWRITE_HINT}"
+            );
+        }
         let foreign = entries.iter().find(|(entry_path, entry)| {
             is_compared(entry_path, path)
                 && !entry.is_owned()
@@ -220,7 +295,10 @@ impl<'a> Replay<'a> {
         let (marker, copies) = self.fetch_copy(missing.path).await?.unzip();
         let mut marker = match marker {
             Some(marker) => marker,
-            None => Marker::new(self.pass.hash_source_name(), missing.directory, inode),
+            None => Marker {
+                placements: Placements::default(),
+                ..Marker::new(self.pass.hash_source_name(), missing.directory, inode)
+            },
         };
         let copies = match copies {
             Some(copies) => copies.into_keys().collect(),
@@ -234,8 +312,9 @@ impl<'a> Replay<'a> {
             !marker.tags.insert(hash_tag_name(&name)) || !replace || self.pass.options.overwrite,
             "the target has a tag of this name that was not copied from this source; {OVERWRITE_HINT}"
         );
-        marker.save(self.client).await?;
-        let tag = NewTag { name, ttl: missing.tag.ttl_seconds.map(Duration::from_secs), replace };
+        marker.save(self.lock).await?;
+        let ttl = self.compute_ttl(&missing.tag).map(|ttl| ttl.max(Duration::from_secs(1)));
+        let tag = NewTag { name, ttl, replace };
         let version = self.client.add_directory_tag_at(inode.into(), tag).await?;
         Ok(TreeKey { directory: inode, version })
     }
@@ -277,27 +356,30 @@ impl<'a> Replay<'a> {
         marker.versions.retain(|_, version| versions.contains(version));
         marker.tags.retain(|hash| hashes.contains(hash));
         marker.versions.insert(version, key.version.0);
-        marker.save(self.client).await.map(drop)
+        marker.save(self.lock).await.map(drop)
     }
 }
 
 /// Returns whether a tag of `directory` would have the entry at `path`.
 fn is_compared(path: &str, directory: &str) -> bool {
-    is_within(path, directory) && !is_reserved_name(split_path(path).1)
+    let is_omitted = |name: &str| is_reserved_name(name) || is_temporary_name(name);
+    is_within(path, directory) && !path.split('/').any(is_omitted)
 }
 
 /// With `delete`, removes the owned tags of the directory of `marker` that `expected` lacks.
 pub async fn remove_obsolete_tags(
     pass: &Pass,
-    client: &Client,
+    lock: &TargetLock<'_>,
     marker: &Marker,
     expected: &Tags,
 ) -> Result<()> {
+    let client = lock.client;
     if !pass.may_delete() || marker.tags.is_empty() {
         return Ok(());
     }
     for tag in list_directory_tags(client, marker.inode).await? {
         if marker.tags.contains(&hash_tag_name(&tag.name)) && !expected.contains_key(&tag.name) {
+            lock.confirm_held().await?;
             client.remove_directory_tag_at(marker.inode.into(), &tag.name).await?;
             pass.progress.update_counts(|counts| counts.removed_count += 1);
         }

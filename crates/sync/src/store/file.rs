@@ -9,7 +9,9 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use piecelog_client::{ErrorKind, NewTag, Snapshot};
+use piecelog_proto::publication::ChangeKind;
 
+use super::claim::Claim;
 use super::content::select_version;
 use super::marker::hash_tag_name;
 use super::writer::{FileCopy, VersionWriter};
@@ -19,8 +21,8 @@ use crate::pass::Pass;
 use crate::transfer::{Base, Plan, run_transfer};
 use crate::tree::{FileState, Tag};
 
-/// A tag is added again only if its TTL differs by more than this, since both TTLs are running.
-const TTL_TOLERANCE: Duration = Duration::from_secs(60);
+const MIN_TTL_TOLERANCE: Duration = Duration::from_secs(5);
+const MAX_TTL_TOLERANCE: Duration = Duration::from_secs(60);
 
 pub struct FileUpdate<'a> {
     pub pass: &'a Pass,
@@ -33,7 +35,14 @@ pub struct FileUpdate<'a> {
 
 impl FileUpdate<'_> {
     pub async fn run(&self) -> Result<()> {
-        let (copy, head_version) = (&self.copy, self.copy.get_head_version());
+        let copy = &self.copy;
+        let is_untagged = |version: &u64| self.tags.values().all(|tag| tag.version.0 != *version);
+        if let Some(former_head) = copy.settle_claim().await?.filter(is_untagged) {
+            let mut marker = copy.marker.borrow_mut();
+            let copies = marker.versions.values_mut().filter(|version| **version == former_head);
+            copies.for_each(|version| *version = copy.get_head_version());
+        }
+        let head_version = copy.get_head_version();
         self.update_marker()?;
         let copied_versions = copy.marker.borrow().versions.clone();
         let expected_versions = self.expected.list_versions();
@@ -75,6 +84,8 @@ impl FileUpdate<'_> {
     /// Forgets the versions that only the retention keeps, and claims the names of the new tags.
     fn update_marker(&self) -> Result<()> {
         let mut marker = self.copy.marker.borrow_mut();
+        // Format version 4 has claimed a commit in this field.
+        marker.max_version = marker.max_version.min(self.copy.get_head_version());
         let mut retained = BTreeSet::from_iter(self.tags.values().map(|tag| tag.version.0));
         retained.insert(self.copy.get_head_version());
         // Several versions of the source can have one copy, of which only the highest is a base.
@@ -107,10 +118,10 @@ impl FileUpdate<'_> {
             Some(earlier_copy) => {
                 copy.marker.borrow_mut().checkpoint = None;
                 copy.save_marker().await?;
-                Some(
-                    copy.advance_head(copy.file.restore(select_version(earlier_copy), false))
-                        .await?,
-                )
+                let selector = select_version(earlier_copy);
+                let size = copy.file.open_unpinned(selector.clone(), false).await?.size();
+                let claim = Claim::new(ChangeKind::Restore, size);
+                Some(copy.advance_head(claim, copy.file.restore(selector, false)).await?)
             }
             None => self.transfer_version(version).await?,
         };
@@ -150,7 +161,8 @@ impl FileUpdate<'_> {
         let marker = copy.marker.borrow().clone();
         let (snapshot, version) = match marker.checkpoint {
             Some((version, prefix_size)) if prefix_size <= size => {
-                (copy.advance_head(copy.file.truncate(prefix_size)).await?, Some(version))
+                let claim = Claim::new(ChangeKind::Truncate, prefix_size);
+                (copy.advance_head(claim, copy.file.truncate(prefix_size)).await?, Some(version))
             }
             _ => {
                 let mut versions = marker.versions.iter().rev();
@@ -170,7 +182,11 @@ impl FileUpdate<'_> {
                 continue;
             }
             self.copy.save_marker().await?;
-            let tag = NewTag { name: name.to_owned(), ttl, replace: true };
+            let replace = self.tags.contains_key(name);
+            if replace {
+                self.copy.lock.confirm_held().await?;
+            }
+            let tag = NewTag { name: name.to_owned(), ttl, replace };
             self.copy.file.add_tag(tag, select_version(version)).await?;
             self.pass.progress.update_counts(|counts| counts.tag_count += 1);
         }
@@ -181,6 +197,7 @@ impl FileUpdate<'_> {
         for &name in self.tags.keys().filter(|&&name| !self.expected.tags.contains_key(name)) {
             let hash = hash_tag_name(name);
             if self.pass.may_delete() && self.copy.marker.borrow().tags.contains(&hash) {
+                self.copy.lock.confirm_held().await?;
                 match self.copy.file.remove_tag(name).await {
                     Err(error) if error.kind == ErrorKind::VersionNotFound => {}
                     result => _ = result?,
@@ -195,7 +212,12 @@ impl FileUpdate<'_> {
 
 fn is_similar_ttl(first: Option<Duration>, second: Option<Duration>) -> bool {
     match (first, second) {
-        (Some(first), Some(second)) => first.abs_diff(second) <= TTL_TOLERANCE,
+        (Some(first), Some(second)) => first.abs_diff(second) <= compute_ttl_tolerance(first),
         _ => first == second,
     }
+}
+
+/// A tag is added again only if its TTL differs by more than this, since both TTLs are running.
+pub fn compute_ttl_tolerance(ttl: Duration) -> Duration {
+    (ttl / 10).clamp(MIN_TTL_TOLERANCE, MAX_TTL_TOLERANCE)
 }

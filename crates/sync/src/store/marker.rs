@@ -11,7 +11,10 @@ use piecelog_rpc::TokenClaims;
 use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_64;
 
+use super::claim::Claim;
+use super::lock::TargetLock;
 use super::scan::InodeState;
+use crate::mirror::Placements;
 use crate::tree::Identity;
 
 /// The mount shows this namespace only to root.
@@ -27,8 +30,13 @@ pub struct Marker {
     /// The verified version at the target of each version of the file, or of a tag of the directory.
     #[serde(with = "codec::compact")]
     pub versions: BTreeMap<u64, u64>,
-    /// The highest version at the target that a pass has committed, or is about to commit.
+    /// The highest version at the target that a pass has committed.
     pub max_version: u64,
+    /// The commit after `max_version`, until its outcome is known.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub claim: Option<Claim>,
+    #[serde(default)]
+    pub placements: Placements,
     /// Of a file without its final path: a version of the source, and the length of its verified prefix.
     pub checkpoint: Option<(u64, u64)>,
     /// The hashes of the names of the tags that a pass has added, or is about to add.
@@ -38,8 +46,9 @@ pub struct Marker {
 
 impl Marker {
     pub fn new(source: u64, origin: Identity, inode: InodeId) -> Self {
-        let (versions, tags) = Default::default();
-        Self { source, origin, inode, versions, max_version: 0, checkpoint: None, tags }
+        let (versions, max_version, claim, checkpoint, tags) = Default::default();
+        let placements = Placements::new([]);
+        Self { source, origin, inode, versions, max_version, claim, placements, checkpoint, tags }
     }
 
     /// Returns the marker of `state`, if a pass from `source` has written it.
@@ -49,9 +58,9 @@ impl Marker {
         (marker.source == source && marker.inode == state.inode.id).then_some(marker)
     }
 
-    pub async fn save(&self, client: &Client) -> Result<Inode> {
+    pub async fn save(&self, lock: &TargetLock<'_>) -> Result<Inode> {
         let value = Some(codec::encode(self).into());
-        let result = set_extended_attribute(client, self.inode, MARKER_NAME, value).await;
+        let result = set_extended_attribute(lock, self.inode, MARKER_NAME, value).await;
         result.with_context(|| {
             let tag_count = self.tags.len();
             format!("cannot set {MARKER_NAME}, which needs room for {tag_count} tags")
@@ -72,17 +81,22 @@ pub fn check_token(client: &Client) -> Result<()> {
     Ok(())
 }
 
+/// The top directory of a target also has one such attribute with the formation of each source.
+pub fn is_marker_name(name: &str) -> bool {
+    name.starts_with(MARKER_NAME)
+}
+
 pub fn hash_tag_name(name: &str) -> u32 {
     XxHash3_64::oneshot(name.as_bytes()) as u32
 }
 
 pub async fn set_extended_attribute(
-    client: &Client,
+    lock: &TargetLock<'_>,
     inode: InodeId,
     name: &str,
     value: Option<Bytes>,
 ) -> piecelog_client::Result<Inode> {
     let change = ExtendedAttributeChange { name: name.to_owned(), value, ..Default::default() };
     let location = inode.into();
-    client.change_namespace(NamespaceChange::SetExtendedAttribute { location, change }).await
+    lock.change_namespace(NamespaceChange::SetExtendedAttribute { location, change }).await
 }

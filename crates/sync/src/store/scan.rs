@@ -5,16 +5,18 @@ use std::time::Duration;
 
 use anyhow::Result;
 use futures::{StreamExt, TryStreamExt, stream};
+use itertools::Itertools;
 use piecelog_client::{
     Client, EntryKind, Error, ErrorKind, FileStatus, GroupId, Inode, InodeChange, InodeId, Tag,
     WatchResult,
 };
-use piecelog_proto::namespace::{InodeDetails, WatchNamespace};
+use piecelog_proto::namespace::{EntryKey, InodeDetails, WatchNamespace};
 use piecelog_proto::quota::ListQuotas;
 use tokio::time::Instant;
 
+use super::marker::is_marker_name;
 use crate::pass::{MAX_CONCURRENT_INODES, Pass};
-use crate::tree::{Kind, join_path};
+use crate::tree::{Attributes, Kind, join_path};
 
 #[derive(Clone)]
 pub struct InodeState {
@@ -68,14 +70,20 @@ pub async fn list_quota_directories(client: &Client, top: InodeId) -> Result<BTr
     Ok(quotas.map_err(Error::from)?.into_iter().map(|quota| quota.directory).collect())
 }
 
-/// Returns whether `entries`, listed after `revision`, lack an older inode that has moved between
-/// two of their directories. The answer is no if the feed has discarded the events.
+/// Returns whether `entries`, listed after `revision`, may lack an older inode that has moved between
+/// two of their directories, or have one at both its paths.
 pub async fn has_missed_rename(
     client: &Client,
     entries: &BTreeMap<String, Inode>,
     mut revision: u64,
 ) -> Result<bool> {
-    let mut known = BTreeSet::from_iter(entries.values().map(|inode| inode.id));
+    let path_counts = entries.values().counts_by(|inode| inode.id);
+    if entries.values().any(|inode| path_counts[&inode.id] > inode.link_count.max(1) as usize) {
+        return Ok(true);
+    }
+    let mut known = BTreeSet::from_iter(path_counts.keys().copied());
+    // The entries that unlisted inodes have got since `revision`.
+    let mut new_entries = BTreeSet::new();
     let (end_revision, deadline) =
         (client.get_namespace_revision().await?, Instant::now() + client.options().timeout);
     while revision < end_revision {
@@ -84,24 +92,45 @@ pub async fn has_missed_rename(
         let WatchResult::Events { events, revision: next_revision } =
             result.map_err(Error::from)?
         else {
-            break;
+            return has_changed_directory(client, entries, revision).await;
         };
-        for event in events {
-            match event.change {
-                InodeChange::Linked(_) => _ = known.insert(event.inode),
-                InodeChange::Moved { source, target }
-                    if known.contains(&source.directory)
-                        && known.contains(&target.directory)
-                        && !known.contains(&event.inode) =>
-                {
-                    return Ok(true);
-                }
-                _ => {}
+        for event in events.into_iter().filter(|event| !path_counts.contains_key(&event.inode)) {
+            let (old_entry, new_entry) = match event.change {
+                InodeChange::Linked(entry) => (None, Some(entry)),
+                InodeChange::Unlinked(entry) => (Some(entry), None),
+                InodeChange::Moved { source, target } => (Some(source), Some(target)),
+                InodeChange::AttributesSet => continue,
+            };
+            let is_listed = |entry: &EntryKey| known.contains(&entry.directory);
+            let (old_entry, new_entry) = (old_entry.filter(is_listed), new_entry.filter(is_listed));
+            let is_older =
+                old_entry.is_some_and(|entry| !new_entries.remove(&(event.inode, entry)));
+            if let Some(entry) = new_entry {
+                new_entries.insert((event.inode, entry));
+                known.insert(event.inode);
+            }
+            if is_older && known.contains(&event.inode) {
+                return Ok(true);
             }
         }
         revision = next_revision;
     }
     Ok(false)
+}
+
+async fn has_changed_directory(
+    client: &Client,
+    entries: &BTreeMap<String, Inode>,
+    revision: u64,
+) -> Result<bool> {
+    let is_changed =
+        async |inode: &Inode| match client.resolve_location(&inode.id.into(), false).await {
+            Err(error) if error.kind == ErrorKind::NotFound => Ok(true),
+            resolved => anyhow::Ok(resolved?.inode.revision > revision),
+        };
+    let directories = stream::iter(entries.values().filter(|inode| inode.is_directory()));
+    let results = directories.map(is_changed).buffer_unordered(MAX_CONCURRENT_INODES);
+    results.try_any(std::future::ready).await
 }
 
 /// Returns the state of each inode in `entries` that still exists.
@@ -158,6 +187,13 @@ impl InodeState {
             Kind::SymbolicLink(target) => self.details.link_target.as_ref() == Some(target),
             &Kind::Special(kind) => self.inode.kind == EntryKind::Special(kind),
         }
+    }
+
+    pub fn build_attributes(&self) -> Attributes {
+        let mut extended = self.details.extended_attributes.clone();
+        extended.retain(|name, _| !is_marker_name(name));
+        let (mode, owner) = (self.inode.mode, self.inode.owner);
+        Attributes { mode, owner, modified_unix_ns: self.get_modified_unix_ns(), extended }
     }
 
     pub fn get_modified_unix_ns(&self) -> i64 {

@@ -1,7 +1,7 @@
 //! Reads a tree of a store. It needs only a reader token.
 
-use std::cell::RefCell;
-use std::collections::BTreeMap;
+use std::cell::{Cell, RefCell};
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
@@ -9,22 +9,21 @@ use anyhow::{Context, Result, ensure};
 use async_trait::async_trait;
 use futures::{StreamExt, TryStreamExt, stream};
 use piecelog_client::{
-    Client, EntryKind, ErrorKind, FileKey, Inode, InodeId, Snapshot, Version, VersionSelector,
+    Client, EntryKind, ErrorKind, File, FileKey, Inode, InodeId, Snapshot, Version, VersionSelector,
 };
 use piecelog_proto::directory_tags::{TaggedEntry, TreeKey};
-use piecelog_proto::path::is_unpublished_entry;
+use piecelog_proto::path::{SYNC_NAME_PREFIX, is_unpublished_entry};
 use piecelog_proto::reconciliation::LOST_VERSION;
+use twox_hash::XxHash3_64;
 
 use super::content::select_version;
 use super::directory_tags::{list_directory_tags, list_tagged_entries};
-use super::marker::MARKER_NAME;
-use super::scan::{InodeState, fetch_states, has_missed_rename, list_entries};
-use super::{get_cluster_id, look_up_directory};
+use super::scan::{InodeState, fetch_state, fetch_states, has_missed_rename, list_entries};
+use super::{get_cluster_id, locate_entry, look_up_directory};
 use crate::content::{Content, Source, SourceChanged};
+use crate::lineage::Formation;
 use crate::pass::{MAX_CONCURRENT_INODES, Pass};
-use crate::tree::{
-    Attributes, FileState, Identity, Kind, Node, Tag, Tags, Tree, is_reserved_name, split_path,
-};
+use crate::tree::{FileState, Identity, Kind, Node, Tag, Tags, Tree, is_reserved_name, split_path};
 
 /// A scan pins each file that was written within this time, because its version may expire before the copy.
 const ACTIVE_FILE_AGE: Duration = Duration::from_secs(60);
@@ -35,17 +34,125 @@ pub struct StoreSource {
     client: Client,
     path: String,
     keys: RefCell<BTreeMap<Identity, FileKey>>,
-    /// The pins of the last scan, and those of the scan before it, which are the bases of its diffs.
-    pins: RefCell<[BTreeMap<InodeId, Snapshot>; 2]>,
+    /// The pins of the last scan, and those of the two before it, which are the bases of its diffs.
+    /// A pass of `--follow` scans twice.
+    pins: RefCell<[BTreeMap<InodeId, Snapshot>; 3]>,
+    /// Of the identities.
+    scope: Cell<u64>,
 }
 
 impl StoreSource {
     pub fn new(client: Client, path: String) -> Self {
-        Self { client, path, keys: RefCell::default(), pins: RefCell::default() }
+        let (keys, pins, scope) = Default::default();
+        Self { client, path, keys, pins, scope }
+    }
+
+    pub fn get_cluster_id(&self) -> u64 {
+        get_cluster_id(&self.client)
+    }
+
+    /// Returns the formation with the scope for a new target.
+    pub fn get_formation(&self) -> Formation {
+        let map = self.client.router().get_map();
+        let (id, recovery_count) = (map.formation_id, map.epoch.recovery_count);
+        let scope = XxHash3_64::oneshot_with_seed(self.get_cluster_id(), &id.to_le_bytes());
+        Formation { id, recovery_count, scope }
+    }
+
+    pub fn set_scope(&self, scope: u64) {
+        self.scope.set(scope);
+    }
+
+    /// Returns the commit time of a retained version of a file that the last scan has listed.
+    pub async fn fetch_commit_unix_ns(
+        &self,
+        identity: Identity,
+        version: u64,
+    ) -> Result<Option<i64>> {
+        let Some(file) = self.find_file(identity) else { return Ok(None) };
+        let summaries = match file.list_versions(Some(Version(version + 1)), 1).await {
+            Err(error) if error.kind == ErrorKind::NotFound => return Ok(None),
+            summaries => summaries?,
+        };
+        let summary = summaries.first().filter(|summary| summary.version.0 == version);
+        Ok(summary.map(|summary| (summary.committed_unix_ms as i64).saturating_mul(1_000_000)))
+    }
+
+    /// Like [`Source::open_content`], for a version that need not exist.
+    pub async fn open_retained_content(
+        &self,
+        identity: Identity,
+        version: u64,
+    ) -> Result<Option<Arc<dyn Content>>> {
+        let Some(file) = self.find_file(identity) else { return Ok(None) };
+        match file.pin(select_version(version)).await {
+            Err(error) if is_missing_version(&error) => Ok(None),
+            snapshot => Ok(Some(Arc::new(snapshot?))),
+        }
+    }
+
+    /// Returns whether a recovery has lost or skipped `version`. Only the message tells that from an expiry.
+    pub async fn is_version_skipped(&self, identity: Identity, version: u64) -> Result<bool> {
+        let Some(file) = self.find_file(identity) else { return Ok(false) };
+        match file.open_unpinned(select_version(version), false).await {
+            Err(error) if is_missing_version(&error) => {
+                Ok(error.message.contains("lost or skipped"))
+            }
+            result => Ok(result.map(|_| false)?),
+        }
+    }
+
+    fn find_file(&self, identity: Identity) -> Option<File> {
+        self.keys.borrow().get(&identity).map(|&key| self.client.attach_file(key, 0))
     }
 
     fn get_identity(&self, inode: InodeId) -> Identity {
-        Identity::new(get_cluster_id(&self.client), inode.0)
+        Identity::new(self.scope.get(), inode.0)
+    }
+
+    /// Returns the states of `entries`. If a listed inode is gone, its path gets the one that has replaced it.
+    async fn fetch_current_states(
+        &self,
+        pass: &Pass,
+        top: InodeId,
+        entries: &mut BTreeMap<String, Inode>,
+    ) -> Result<BTreeMap<InodeId, InodeState>> {
+        let mut states = fetch_states(pass, &self.client, entries.iter()).await?;
+        let missing = entries.iter().filter(|(_, inode)| !states.contains_key(&inode.id));
+        let missing = missing.map(|(path, inode)| (path.clone(), inode.id));
+        let fetch_replacement = async |(path, id): (String, InodeId)| {
+            let inode = match self.client.resolve_location(&locate_entry(top, &path)?, false).await
+            {
+                // The failure of an unreadable inode has been recorded.
+                Err(error)
+                    if matches!(error.kind, ErrorKind::NotFound | ErrorKind::PermissionDenied) =>
+                {
+                    return Ok(None);
+                }
+                resolved => resolved.map(|resolved| resolved.inode),
+            };
+            let state = match inode {
+                Ok(inode) if inode.id == id => return Ok(None),
+                Ok(inode) if !inode.is_directory() => fetch_state(&self.client, inode).await.ok(),
+                _ => None,
+            };
+            let state = pass.check_result(&path, state.with_context(SourceChanged::default));
+            anyhow::Ok(state.map(|state| (path, state)))
+        };
+        let replacements = stream::iter(missing).map(fetch_replacement);
+        let replacements = replacements.buffer_unordered(MAX_CONCURRENT_INODES);
+        let replacements: Vec<_> =
+            replacements.try_filter_map(futures::future::ok).try_collect().await?;
+        // Such an inode no longer has the path at which it was built.
+        let moved =
+            replacements.iter().map(|(_, state)| state.inode).filter(|inode| inode.link_count == 1);
+        let moved = BTreeSet::from_iter(moved.map(|inode| inode.id));
+        entries.retain(|_, inode| !moved.contains(&inode.id));
+        for (path, state) in replacements {
+            entries.insert(path, state.inode);
+            states.insert(state.inode.id, state);
+        }
+        Ok(states)
     }
 
     /// Pins the latest version of an active file, and makes that the version of `state`.
@@ -72,6 +179,14 @@ impl StoreSource {
 
 #[async_trait(?Send)]
 impl Source for StoreSource {
+    async fn check_top(&self) -> Result<()> {
+        look_up_directory(&self.client, &self.path).await.map(drop)
+    }
+
+    fn as_store(&self) -> Option<&StoreSource> {
+        Some(self)
+    }
+
     async fn scan_tree(&self, pass: &Pass) -> Result<Tree> {
         let top = look_up_directory(&self.client, &self.path).await?;
         // The tags come before the entries, so that no tag is newer than the tree.
@@ -88,7 +203,9 @@ impl Source for StoreSource {
         let mut attempt_count = 0;
         let mut entries = loop {
             let revision = self.client.get_namespace_revision().await?;
-            let entries = list_entries(pass, &self.client, top, &enter_directory).await?;
+            let mut entries = list_entries(pass, &self.client, top, &enter_directory).await?;
+            // A file that leaves the private directory of another pass is new.
+            entries.retain(|path, inode| !inode.is_directory() || is_copied_entry(path, inode));
             attempt_count += 1;
             if !has_missed_rename(&self.client, &entries, revision).await? {
                 break entries;
@@ -99,11 +216,13 @@ impl Source for StoreSource {
             }
         };
         entries.retain(|path, inode| is_copied_entry(path, inode));
-        let mut states = fetch_states(pass, &self.client, entries.iter()).await?;
+        let mut states = self.fetch_current_states(pass, top, &mut entries).await?;
         let pins = stream::iter(states.values_mut()).map(|state| self.pin_active_file(state));
         let pins = pins.buffer_unordered(MAX_CONCURRENT_INODES).try_filter_map(futures::future::ok);
         let pins = pins.try_collect().await?;
-        self.pins.replace_with(|[previous, _]| [pins, std::mem::take(previous)]);
+        self.pins.replace_with(|[last, earlier, _]| {
+            [pins, std::mem::take(last), std::mem::take(earlier)]
+        });
         let (mut tree, mut keys) = (Tree::default(), BTreeMap::new());
         for (path, inode) in &entries {
             if let Some(state) = states.get(&inode.id).filter(|_| tree.has_parent_directory(path)) {
@@ -154,6 +273,13 @@ impl Source for StoreSource {
     }
 }
 
+fn is_missing_version(error: &piecelog_client::Error) -> bool {
+    matches!(
+        error.kind,
+        ErrorKind::NotFound | ErrorKind::VersionExpired | ErrorKind::VersionNotFound
+    )
+}
+
 fn report_source_change<T>(result: piecelog_client::Result<T>) -> Result<T> {
     match result {
         Err(error) if matches!(error.kind, ErrorKind::NotFound | ErrorKind::VersionExpired) => {
@@ -165,7 +291,9 @@ fn report_source_change<T>(result: piecelog_client::Result<T>) -> Result<T> {
 
 fn is_copied_entry(path: &str, inode: &Inode) -> bool {
     let (_, name) = split_path(path);
-    !(is_reserved_name(name) || is_unpublished_entry(name, inode.kind))
+    // A directory tag omits each file with the prefix, but only those with a hash are temporary.
+    !is_reserved_name(name)
+        && (name.starts_with(SYNC_NAME_PREFIX) || !is_unpublished_entry(name, inode.kind))
 }
 
 fn build_tag(version: Version, ttl: Option<Duration>) -> Tag {
@@ -190,9 +318,5 @@ fn build_node(state: &InodeState, directory_tags: Tags) -> Result<Node> {
         }
         EntryKind::Special(kind) => Kind::Special(kind),
     };
-    let mut extended = state.details.extended_attributes.clone();
-    extended.remove(MARKER_NAME);
-    let (mode, owner) = (state.inode.mode, state.inode.owner);
-    let modified_unix_ns = state.get_modified_unix_ns();
-    Ok(Node { kind, attributes: Attributes { mode, owner, modified_unix_ns, extended } })
+    Ok(Node { kind, attributes: state.build_attributes() })
 }
