@@ -391,6 +391,8 @@ impl<'a, 'b> Planner<'a, 'b> {
                 })
         };
         let keeps_balance = |&node: &NodeId| space.may_gain_slot(id, node);
+        let keeps_spread =
+            |node: &NodeId| keeps_balance(node) && space.keeps_spread(id, old_member, *node);
         let find_best_node = || {
             let predict_utilization =
                 |&node: &NodeId| space.predict_utilization(id, node).to_bits();
@@ -405,13 +407,13 @@ impl<'a, 'b> Planner<'a, 'b> {
                 .or_else(find_best_node),
             Reason::SharedDomain => find_best_node().filter(|&node| space.has_space(id, node)),
             _ if !space.may_lose_slot(id, old_member) => None,
-            Reason::Subset => list_nodes(0).find(keeps_balance),
+            Reason::Subset => list_nodes(0).find(keeps_spread),
             Reason::Load => {
                 // The margin of half a group absorbs small changes of the capacities.
                 let max_load = candidates.get_load(old_member) - group.get_weight() - 0.5;
                 (list_nodes(max_load.round() as usize + 1).take(MAX_OPTIONAL_TARGET_COUNT))
                     .filter(|&node| candidates.get_load(node) < max_load)
-                    .find(keeps_balance)
+                    .find(keeps_spread)
             }
         }
     }

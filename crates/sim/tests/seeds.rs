@@ -66,6 +66,7 @@ define_tests! {
     writes_resume_after_overwrites_under_load: Some(Episode::OverwritesUnderLoad), 4;
     added_nodes_relieve_a_full_cluster: Some(Episode::FullClusterGrowth), 4;
     added_nodes_balance_a_full_cluster_under_load: Some(Episode::GrowthUnderLoad), 4;
+    one_added_node_relieves_a_full_cluster_of_small_stores: Some(Episode::GrowthOfSmallStores), 4;
     the_pieces_of_a_failed_disk_regain_their_redundancy: Some(Episode::FailedDataDirectory), 4;
     two_recoveries_reuse_no_version_and_keep_what_the_survivor_knew: Some(Episode::Recovery), 20;
     nodes_that_start_without_a_disk_lose_no_piece: Some(Episode::AbsentDisks), 4;
@@ -82,22 +83,4 @@ define_tests! {
     two_sites_resume_after_a_power_loss_of_all: Some(Episode::SitePowerLoss), 4;
     promises_hold_through_random_episodes_with_sites: Some(Episode::Sites), 6;
     a_forked_voter_is_reported_and_repaired: Some(Episode::ForkedGroups), 8;
-}
-
-mod one_added_node_relieves_a_full_cluster_of_small_stores {
-    use super::*;
-
-    /// Known issue: every node is full, and pieces take 69% of one store and 80% of another.
-    #[test]
-    #[should_panic(expected = "no sample is balanced")]
-    fn seed_0() {
-        check_seed(0, Some(Episode::GrowthOfSmallStores));
-    }
-
-    seq_macro::seq!(SEED in 1..4 {
-        #[test]
-        fn seed_~SEED() {
-            check_seed(SEED, Some(Episode::GrowthOfSmallStores));
-        }
-    });
 }

@@ -342,7 +342,9 @@ fn run_random_growth(seed: u64) -> Option<String> {
 
 #[test]
 fn random_nodes_relieve_a_full_cluster() {
-    let problems = Vec::from_iter((0..4000).filter_map(run_random_growth));
+    // In the last two layouts, evening the group counts could reverse a move through a third node.
+    let seeds = (0..4000).chain([27208, 28844]);
+    let problems = Vec::from_iter(seeds.filter_map(run_random_growth));
     assert!(problems.is_empty(), "{} layouts stay unbalanced: {problems:#?}", problems.len());
 }
 

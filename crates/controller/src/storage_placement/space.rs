@@ -95,6 +95,8 @@ pub struct Space<'a> {
     /// The active nodes that are up and have reported a capacity.
     pub nodes: BTreeMap<NodeId, NodeSpace<'a>>,
     pub mean_utilization: f64,
+    /// The lowest and the highest utilization before the plan.
+    utilization_bounds: [f64; 2],
     /// The recently overwritten share of the capacity.
     pub turnover: f64,
     /// The most that any node stores of each group.
@@ -143,8 +145,14 @@ impl<'a> Space<'a> {
         let uploaded_bytes: u64 = nodes.values().map(|node| node.usage.uploaded_bytes).sum();
         let deleted_bytes = nodes.values().map(|node| node.usage.deleted_bytes).sum();
         let turnover = uploaded_bytes.min(deleted_bytes) as f64 / capacity_bytes;
-        let mut space =
-            Self { nodes, mean_utilization: 0.0, turnover, slot_bytes, unmeasured_groups };
+        let mut space = Self {
+            nodes,
+            mean_utilization: 0.0,
+            utilization_bounds: [0.0; 2],
+            turnover,
+            slot_bytes,
+            unmeasured_groups,
+        };
         for (&id, group) in &map.storage_groups {
             for &member in &group.current.members {
                 let assigned_bytes = space.get_member_bytes(id, member);
@@ -156,7 +164,27 @@ impl<'a> Space<'a> {
                 }
             }
         }
+        let utilizations = space.nodes.values().map(NodeSpace::get_utilization);
+        space.utilization_bounds =
+            [utilizations.clone().fold(f64::MAX, f64::min), utilizations.fold(0.0, f64::max)];
         space
+    }
+
+    /// Returns whether the balance would leave a slot of `group` at `target`: the move must bring both
+    /// nodes closer, or keep each within [`TOLERANCE`] of all others.
+    pub fn keeps_spread(&self, group: StorageGroupId, source: NodeId, target: NodeId) -> bool {
+        let Some((source, target)) = self.nodes.get(&source).zip(self.nodes.get(&target)) else {
+            return false;
+        };
+        let [source_share, target_share] =
+            [source, target].map(|node| self.get_slot_bytes(group) / node.capacity_bytes);
+        let (source_utilization, target_utilization) =
+            (source.get_utilization(), target.get_utilization());
+        let [min_utilization, max_utilization] = self.utilization_bounds;
+        source_share.min(target_share) < NEGLIGIBLE_SHARE
+            || source_share + target_share < 2.0 * (source_utilization - target_utilization)
+            || (source_utilization - source_share >= max_utilization - TOLERANCE
+                && target_utilization + target_share <= min_utilization + TOLERANCE)
     }
 
     /// Returns whether overwrites make the sizes of the slots fluctuate.
