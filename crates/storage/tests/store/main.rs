@@ -1,6 +1,7 @@
 //! Runs the piece store on a simulated disk, and compares it with a map of acknowledged pieces.
 #![cfg(test)]
 
+mod background;
 mod comparison;
 mod corruption;
 mod crashes;
