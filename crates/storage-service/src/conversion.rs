@@ -4,9 +4,9 @@
 //! the piece in memory, so reads also work while full disks suspend the conversion.
 
 use bytes::Bytes;
-use piecelog_proto::RpcError;
 use piecelog_proto::checksum::{CHUNK_BYTES, compute_checksum, verify_chunks};
 use piecelog_proto::storage::{Fragment, FragmentStatus};
+use piecelog_proto::{PieceId, RpcError};
 use piecelog_runtime::DataSource;
 use piecelog_storage::{OpenedFragment, Piece, SlotFragment};
 
@@ -19,17 +19,24 @@ pub async fn decode_missing_copies(
     fragments: &[SlotFragment],
     results: &mut [OpenedFragment],
 ) -> Result<(), RpcError> {
-    let mut decoded_piece = None;
+    let mut decoded_piece: Option<(PieceId, _, _)> = None;
     for (&(fragment, slot), result) in fragments.iter().zip(results) {
         let is_missing_copy = slot.is_none() && result.0 == FragmentStatus::NotFound;
         let Some(part) = is_missing_copy.then(|| node.find_part(fragment.piece)).flatten() else {
             continue;
         };
-        if part.shard.is_some() && decoded_piece.as_ref().is_none_or(|(id, _)| *id != part.id) {
-            decoded_piece = Some((part.id, recover_copy(node, part.storage_group, part.id).await));
+        if let Some(shard) = part.shard
+            && decoded_piece.as_ref().is_none_or(|(id, ..)| *id != part.id)
+        {
+            // The permit of the previous piece must end before the wait for another.
+            drop(decoded_piece.take());
+            // The shards and the decoded piece have the same total length.
+            let permit = node.decoding_budget.acquire_bytes(2 * shard.piece_length as usize).await;
+            let copy = recover_copy(node, part.storage_group, part.id).await;
+            decoded_piece = Some((part.id, copy, permit));
         }
         match &decoded_piece {
-            Some((id, Some(copy))) if *id == part.id => {
+            Some((id, Some(copy), _)) if *id == part.id => {
                 if let Some(data) = extract_fragment(copy, fragment) {
                     let status = FragmentStatus::Found { checksum: compute_checksum(&data) };
                     *result = (status, vec![DataSource::Memory(data)]);

@@ -19,7 +19,7 @@ use piecelog_storage::{OpenedFragment, PartId, PieceError, SlotFragment, Verifie
 use tokio::time::timeout;
 
 use super::conversion::decode_missing_copies;
-use super::handlers::{acquire_read_permit, check_limit};
+use super::handlers::check_limit;
 use super::node::StorageNode;
 
 const MAX_CONCURRENT_FILE_COUNT: usize = 64;
@@ -33,7 +33,7 @@ pub async fn fetch_parts(
     check_limit("fragment count", parts.len(), MAX_FETCH_FRAGMENTS)?;
     let byte_count = parts.iter().map(|(fragment, _)| fragment.length as usize).sum();
     check_limit("total fragment length", byte_count, MAX_FETCH_BYTES)?;
-    let _permit = acquire_read_permit(&node, byte_count).await;
+    let _permit = node.fetch_budget.acquire_bytes(byte_count).await;
 
     let (mut indexes, mut spans) = (Vec::new(), Vec::new());
     for (index, &part) in parts.iter().enumerate() {

@@ -7,7 +7,6 @@ use piecelog_proto::storage::{UploadCause, UploadPart};
 use piecelog_proto::{Request, RpcError, format_error};
 use piecelog_rpc::{Payload, Responder, Router};
 use piecelog_storage::{Piece, PutCause};
-use tokio::sync::SemaphorePermit;
 
 use super::fetch::fetch_parts;
 use super::node::StorageNode;
@@ -59,11 +58,6 @@ fn upload_part(
         UploadCause::Image => PutCause::Image,
     };
     node.store_piece(piece, storage_group, epoch, cause, |result| responder.respond(result));
-}
-
-pub async fn acquire_read_permit(node: &StorageNode, byte_count: usize) -> SemaphorePermit<'_> {
-    let permit_count = node.options.max_concurrent_read_bytes.min(byte_count as u32);
-    node.read_permits.acquire_many(permit_count).await.expect("the semaphore is never closed")
 }
 
 pub fn check_limit(name: &str, value: usize, limit: usize) -> Result<(), RpcError> {

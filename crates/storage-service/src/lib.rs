@@ -6,6 +6,7 @@
 mod absent_disks;
 mod announcements;
 mod backlog;
+mod byte_budget;
 mod comparison;
 mod conversion;
 mod coverage;

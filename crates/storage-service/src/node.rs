@@ -17,9 +17,10 @@ use piecelog_service::log_activity::LogActivityWatcher;
 use piecelog_storage::{PartId, Piece, PieceInfo, PieceStore, PutCause, StoreDirectory};
 use rand::seq::IteratorRandom;
 use rustc_hash::FxHashSet;
-use tokio::sync::{Semaphore, watch};
+use tokio::sync::watch;
 
 use super::StorageOptions;
+use super::byte_budget::ByteBudget;
 use super::disk_health::PutOutcomes;
 use super::epoch_gate::EpochGate;
 use super::handover::Offers;
@@ -45,8 +46,13 @@ pub struct StorageNode {
     pub stored_piece_log: Arc<Mutex<StoredPieceLog>>,
     pub synchronizers: Mutex<BTreeMap<StorageGroupId, Weak<Synchronizer>>>,
     pub offers: Offers,
-    /// One permit per byte that is being read.
-    pub read_permits: Semaphore,
+    /// For the fetches of clients. A task takes budgets only in the order of these three fields, and each
+    /// once, so no cycle of waits can form, on one node or across nodes.
+    pub fetch_budget: ByteBudget,
+    /// For the pieces that fetches decode.
+    pub decoding_budget: ByteBudget,
+    /// For the parts that repair, decoding and verification read.
+    pub transfer_budget: ByteBudget,
     pub repair_throttle: RepairThrottle,
     pub repaired_bytes: AtomicU64,
     /// The pieces whose repair puts are in the store's queues.
@@ -74,7 +80,9 @@ impl StorageNode {
             stored_piece_log: Arc::default(),
             synchronizers: Mutex::default(),
             offers: Offers::default(),
-            read_permits: Semaphore::new(options.max_concurrent_read_bytes as usize),
+            fetch_budget: ByteBudget::new(options.max_concurrent_read_bytes),
+            decoding_budget: ByteBudget::new(options.max_concurrent_read_bytes / 4),
+            transfer_budget: ByteBudget::new(options.max_concurrent_read_bytes / 2),
             repair_throttle: RepairThrottle::new(options.repair_bytes_per_second),
             repaired_bytes: AtomicU64::new(0),
             queued_repairs: watch::Sender::default(),

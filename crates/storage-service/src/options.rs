@@ -8,7 +8,8 @@ use piecelog_storage::StoreOptions;
 #[derive(Clone, Debug)]
 pub struct StorageOptions {
     pub store: StoreOptions,
-    /// Further reads wait while this many bytes are being read.
+    /// Further fetches wait while this many bytes are being read. Transfers between nodes have half as
+    /// much in addition, and the decoding of pieces a quarter.
     pub max_concurrent_read_bytes: u32,
     /// The most piece IDs in one listing or state query, up to [`MAX_PIECES_PER_QUERY`].
     pub page_piece_count: usize,

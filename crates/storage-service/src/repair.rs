@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use futures::future::join_all;
 use piecelog_proto::checksum::CHUNK_BYTES;
@@ -22,6 +23,8 @@ use super::transfer::fetch_from_holder;
 
 /// What the random read and the index updates of one piece count toward the repair rate.
 pub const PIECE_COST_BYTES: usize = 8 << 10;
+/// A piece that is decoded for a client waits this long for a holder before it uses another.
+const FIRST_READ_ROUND_TIMEOUT: Duration = Duration::from_millis(250);
 
 /// Why a piece waits for a holder that did not answer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -154,7 +157,7 @@ pub async fn recover_copy(
     let group = map.storage_groups.get(&map.locate_piece(origin, piece))?;
     let holders = group.list_holders();
     let batch = Batch::new(&map, node.id, origin, group, Part::Copy, &holders, &[piece]);
-    batch.recover_part(node).await
+    Batch { round_timeout: Some(FIRST_READ_ROUND_TIMEOUT), ..batch }.recover_part(node).await
 }
 
 /// Returns the shards of `slot` of those `pieces` that the holders of the other slots can supply,
@@ -248,6 +251,8 @@ struct Batch<'a> {
     /// The pieces whose corrupt part must be moved, each with its holder.
     corrupt_parts: Vec<(PieceId, NodeId)>,
     deferred: Vec<(PieceId, Deferral)>,
+    /// A holder that takes longer is asked last from then on, and the timeout doubles.
+    round_timeout: Option<Duration>,
 }
 
 struct PendingPiece<'a> {
@@ -280,6 +285,7 @@ impl<'a> Batch<'a> {
             recovered,
             corrupt_parts,
             deferred,
+            round_timeout: None,
         }
     }
 
@@ -295,13 +301,24 @@ impl<'a> Batch<'a> {
     /// so the parts in memory are those of a few rounds.
     async fn run_round(&mut self, node: &StorageNode) -> usize {
         let (storage_group, epoch) = (self.origin, self.group.current.epoch);
-        let requests = self.plan_requests(node.id);
+        let (requests, round_timeout) = (self.plan_requests(node.id), self.round_timeout);
         let calls = requests.iter().map(|(&holder, pieces)| {
             let request = FetchStoredParts { epoch, is_unverified: false, pieces: pieces.clone() };
-            fetch_from_holder(node, holder, storage_group, request)
+            let call = fetch_from_holder(node, holder, storage_group, request);
+            async move {
+                match round_timeout {
+                    Some(duration) => timeout(duration, call).await.ok(),
+                    None => Some(call.await),
+                }
+            }
         });
         let mut byte_count = 0;
         for (result, (holder, pieces)) in join_all(calls).await.into_iter().zip(requests) {
+            let Some(result) = result else {
+                self.pending.values_mut().for_each(|piece| piece.repair.postpone_holder(holder));
+                self.round_timeout = round_timeout.map(|duration| 2 * duration);
+                continue;
+            };
             match result {
                 Ok(transfer) => {
                     byte_count += transfer.byte_count;

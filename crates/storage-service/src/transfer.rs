@@ -15,7 +15,7 @@ use tokio::sync::SemaphorePermit;
 use tokio::time::Instant;
 
 use super::coverage::Listing;
-use super::handlers::{acquire_read_permit, check_limit};
+use super::handlers::check_limit;
 use super::node::{StorageNode, TRANSFER_TIMEOUT};
 
 type PartResults = Vec<Result<Piece, PieceError>>;
@@ -121,7 +121,7 @@ pub async fn admit_batch<'a>(
             break;
         }
     }
-    Ok((&pieces[..piece_count], acquire_read_permit(node, byte_count).await))
+    Ok((&pieces[..piece_count], node.transfer_budget.acquire_bytes(byte_count).await))
 }
 
 /// A lack of resources says nothing about a piece, so it fails the whole batch.

@@ -15,7 +15,9 @@ use piecelog_proto::storage::{
 use piecelog_proto::{Epoch, ErrorKind, GroupId, NodeId, PieceId, RpcError};
 use tokio::time::{Instant, sleep};
 
-use crate::fixture::{TestCluster, change_node, create_spec, run_unstarted, wait_until_resolved};
+use crate::fixture::{
+    TestCluster, assign_roles, change_node, create_spec, run_unstarted, wait_until_resolved,
+};
 
 const LOG_NODE_COUNT: usize = 3;
 /// Not a multiple of the chunk size, so the last stripe of each piece is short.
@@ -173,6 +175,55 @@ fn draining_the_sixth_node_converts_shards_to_copies() {
         assert_eq!(wait_for_stored_percent(client).await, 300);
         [3, 4, 5].into_iter().for_each(|index| cluster.cut_power(index));
     });
+}
+
+/// Stores `content`, and starts a conversion to copies that a low repair rate prolongs. Each storage
+/// node reads at most 16 MiB at a time.
+fn run_during_conversion(content: Bytes, scenario: impl AsyncFnOnce(&mut TestCluster)) {
+    let mut spec = create_spec(LOG_NODE_COUNT + 6);
+    assign_roles(&mut spec, LOG_NODE_COUNT);
+    for node in &mut spec.nodes {
+        node.limits.memory = Some("256MiB".parse().unwrap());
+        node.limits.repair_rate = Some("64KiB".parse().unwrap());
+    }
+    run_unstarted(1, spec, async |cluster| {
+        cluster.start_nodes(0..LOG_NODE_COUNT + 6).await;
+        cluster.wait_until_ready().await;
+        let client = cluster.connect_client().await;
+        client.create("/grid", false).await.unwrap().append(content).await.unwrap();
+        change_node(&client, cluster.get_node_id(LOG_NODE_COUNT), NodeChange::Drain).await.unwrap();
+        cluster
+            .wait_for_map(|map| !map.storage_groups.values().any(|group| group.scheme.is_coded()))
+            .await;
+        scenario(cluster).await;
+        assert!(cluster.get_map().storage_groups.values().any(|group| !group.previous.is_empty()));
+    });
+}
+
+#[test]
+fn concurrent_scans_during_a_conversion_all_end() {
+    let content = Bytes::from(create_content().repeat(8));
+    run_during_conversion(content.clone(), async |cluster| {
+        let scans = (0..16).map(async |_| {
+            let file = cluster.connect_client().await.open("/grid").await.unwrap();
+            assert!(file.read(0, content.len() as u64).await.unwrap().data == content);
+        });
+        futures::future::join_all(scans).await;
+    });
+}
+
+#[test]
+fn a_paused_node_delays_no_read_for_long_during_a_conversion() {
+    let content = Bytes::from(create_content().repeat(8));
+    for index in LOG_NODE_COUNT..LOG_NODE_COUNT + 3 {
+        run_during_conversion(content.clone(), async |cluster| {
+            let file = cluster.connect_client().await.open("/grid").await.unwrap();
+            cluster.machines[index].pause_process();
+            let (offset, start_time) = (content.len() - 4096, Instant::now());
+            assert!(file.read(offset as u64, 4096).await.unwrap().data == content[offset..]);
+            assert!(start_time.elapsed() < Duration::from_secs(1), "{:?}", start_time.elapsed());
+        });
+    }
 }
 
 #[test]
