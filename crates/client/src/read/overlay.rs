@@ -1,14 +1,19 @@
 //! Resolves the overlaps of a read plan into the extents that are visible.
 //!
 //! A sweep in file order holds one row of each run at a time. A run is not advanced while a later
-//! run covers it, so hidden rows cost nothing, and each visible row costs a heap operation.
+//! run covers it, and each visible row costs a heap operation. So does a hidden row that follows a
+//! gap, which is why the rows that a later run repeats are removed first.
 
 use std::cmp::Reverse;
-use std::collections::BinaryHeap;
+use std::collections::{BTreeMap, BinaryHeap};
 
 use piecelog_proto::ByteRange;
 use piecelog_proto::access::Capability;
 use piecelog_proto::plan::{PieceLocation, PlanRun, ReadPlan, RunSource};
+use rangemap::RangeSet;
+
+/// Visiting fewer rows costs less than the search for the runs that repeat them.
+const MIN_CLIPPED_ROW_COUNT: u32 = 16;
 
 /// Consecutive visible bytes of a file that are also consecutive in one piece.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -69,54 +74,74 @@ fn is_continuation(previous: &Extent, next: &Extent) -> bool {
         && previous.get_piece_end() == next.piece_offset
 }
 
+/// Returns, in the order of `runs`, the spans of each in which no later run has the same rows.
+fn list_unrepeated_spans(runs: &[PlanRun]) -> Vec<(&PlanRun, ByteRange)> {
+    let (mut spans, mut later_spans) = (Vec::with_capacity(runs.len()), BTreeMap::new());
+    for run @ PlanRun { rows, .. } in runs.iter().rev() {
+        let bounds = rows.get_bounds();
+        if rows.count < MIN_CLIPPED_ROW_COUNT {
+            spans.push((run, bounds));
+            continue;
+        }
+        let pattern = (rows.stride, rows.offset % rows.stride, rows.length);
+        let covered: &mut RangeSet<u64> = later_spans.entry(pattern).or_default();
+        let span = bounds.start..bounds.end.saturating_add(rows.stride - rows.length);
+        spans.extend(covered.gaps(&span).map(|gap| (run, ByteRange::new(gap.start, gap.end))));
+        covered.insert(span);
+    }
+    spans.reverse();
+    spans
+}
+
 struct Sweep<'a> {
-    runs: &'a [PlanRun],
-    /// The start of the next row, and the index, of each run that does not cover the position.
+    spans: Vec<(&'a PlanRun, ByteRange)>,
+    /// The start of the next row, and the index, of each span that does not cover the position.
     upcoming: BinaryHeap<Reverse<(u64, usize)>>,
-    /// The index, and the end of the current row, of each other run. Only the top is up to date.
+    /// The index, and the end of the current row, of each other span. Only the top is up to date.
     active: BinaryHeap<(usize, u64)>,
 }
 
 impl<'a> Sweep<'a> {
     fn new(runs: &'a [PlanRun]) -> Self {
-        let starts = runs.iter().map(|run| run.rows.offset);
-        Self { runs, upcoming: starts.zip(0..).map(Reverse).collect(), active: BinaryHeap::new() }
+        let spans = list_unrepeated_spans(runs);
+        let upcoming = spans.iter().map(|(_, span)| span.start).zip(0..).map(Reverse).collect();
+        Self { spans, upcoming, active: BinaryHeap::new() }
     }
 
     /// Returns the run that is visible at `position`, and an offset up to which that stays true.
     /// `position` must not decrease between calls.
     fn find_visible_run(&mut self, position: u64) -> (Option<&'a PlanRun>, u64) {
-        while let Some(&Reverse((start, run_index))) = self.upcoming.peek()
+        while let Some(&Reverse((start, span_index))) = self.upcoming.peek()
             && start <= position
         {
             self.upcoming.pop();
-            self.advance_run(run_index, position);
+            self.advance_run(span_index, position);
         }
-        while let Some(&(run_index, end)) = self.active.peek()
+        while let Some(&(span_index, end)) = self.active.peek()
             && end <= position
         {
             self.active.pop();
-            self.advance_run(run_index, position);
+            self.advance_run(span_index, position);
         }
         let next_start = self.upcoming.peek().map_or(u64::MAX, |&Reverse((start, _))| start);
         match self.active.peek() {
-            Some(&(run_index, end)) => (Some(&self.runs[run_index]), end.min(next_start)),
+            Some(&(span_index, end)) => (Some(self.spans[span_index].0), end.min(next_start)),
             None => (None, next_start),
         }
     }
 
     /// Queues the first row of a run that ends after `position`, if there is one.
-    fn advance_run(&mut self, run_index: usize, position: u64) {
-        let run = &self.runs[run_index];
-        let remainder = ByteRange::new(position, u64::MAX);
+    fn advance_run(&mut self, span_index: usize, position: u64) {
+        let (run, span) = self.spans[span_index];
+        let remainder = span.intersect(ByteRange::new(position, u64::MAX));
         let Some(row_index) = run.rows.find_rows(remainder).next() else {
             return;
         };
         let row = run.rows.get_row(row_index).intersect(remainder);
         if row.start == position {
-            self.active.push((run_index, row.end));
+            self.active.push((span_index, row.end));
         } else {
-            self.upcoming.push(Reverse((row.start, run_index)));
+            self.upcoming.push(Reverse((row.start, span_index)));
         }
     }
 }
@@ -141,10 +166,17 @@ pub(super) mod tests {
     }
 
     fn generate_run() -> impl Strategy<Value = PlanRun> {
-        let rows =
-            (0..80_u64, 1..20_u64, 0..6_u64, 1..6_u32).prop_map(|(offset, length, gap, count)| {
-                StridedRange { offset, length, stride: length + gap, count }
-            });
+        let rows = prop_oneof![
+            (0..80_u64, 1..20_u64, 0..6_u64, 1..6_u32),
+            // Such runs often have the same rows.
+            (0..40_u64, 1..3_u64, 1..2_u64, MIN_CLIPPED_ROW_COUNT..2 * MIN_CLIPPED_ROW_COUNT),
+        ]
+        .prop_map(|(offset, length, gap, count)| StridedRange {
+            offset,
+            length,
+            stride: length + gap,
+            count,
+        });
         let source = prop::option::weighted(0.8, (0..3_u32, 0..40_u32)).prop_map(|source| {
             source.map_or(RunSource::Zeros, |(piece_index, piece_offset)| RunSource::Piece {
                 piece_index,
@@ -172,6 +204,20 @@ pub(super) mod tests {
             }
         }
         sources
+    }
+
+    #[test]
+    fn rows_that_later_runs_repeat_are_visited_once() {
+        // The newest run is in the middle, and each of the others has a few visible rows.
+        let runs = (0..2000).rev().map(|index: u64| {
+            let offset = 8 * if index % 2 == 0 { 2000 + index } else { 2000 - index };
+            let rows = StridedRange { offset, length: 4, stride: 8, count: 100_000 };
+            PlanRun { rows, source: RunSource::Zeros }
+        });
+        let runs = Vec::from_iter(runs);
+        let spans = Sweep::new(&runs).spans;
+        let rows = spans.iter().map(|(run, span)| run.rows.find_rows(*span).len());
+        assert_eq!(rows.sum::<usize>(), 100_000 + 1998 + 1999);
     }
 
     proptest! {
