@@ -14,6 +14,7 @@ use tokio::time::Instant;
 
 use super::LogGroup;
 use super::commands::FromOutput;
+use super::commits::ConfirmedLeases;
 use super::leases::Urgency;
 
 /// The log is congested while more inline data than this has been proposed and not applied.
@@ -63,6 +64,7 @@ impl InlineAdmission {
 pub(super) fn submit_inline_commit(
     group: Arc<LogGroup>,
     request: CommitInline,
+    leases: ConfirmedLeases,
     urgency: Urgency,
     responder: Responder<CommitRequest>,
 ) {
@@ -72,11 +74,16 @@ pub(super) fn submit_inline_commit(
         // An earlier attempt may have been logged, so only the log can decline the request (I2).
         return group.propose_command(Command::DeclineInline(request.commit.header), responder);
     }
-    group.clone().submit_command(Command::CommitInline(request), urgency, move |result| {
-        group.inline_admission.lock().pending_bytes -= byte_count;
-        group.inline_commits.notify_one();
-        responder.respond(result.and_then(FromOutput::from_output));
-    });
+    group.clone().submit_under_leases(
+        Command::CommitInline(request),
+        leases,
+        urgency,
+        move |result| {
+            group.inline_admission.lock().pending_bytes -= byte_count;
+            group.inline_commits.notify_one();
+            responder.respond(result.and_then(FromOutput::from_output));
+        },
+    );
 }
 
 #[cfg(test)]

@@ -17,6 +17,7 @@
 
 mod agreement;
 mod applier;
+mod command_deadlines;
 mod completion;
 mod context;
 mod driver;
@@ -41,6 +42,7 @@ mod successor;
 mod survivor;
 mod wal;
 
+pub use command_deadlines::DeadlineGuard;
 pub use host::RaftHost;
 pub use options::RaftOptions;
 pub use replica::{Leadership, Replica};

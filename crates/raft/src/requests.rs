@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 
 use piecelog_proto::{NodeId, RpcError, format_error};
 
+use crate::command_deadlines::CommandDeadlines;
 use crate::completion::{Completion, complete_all};
 
 /// The largest encoded command. An entry that holds it still fits in one frame.
@@ -35,6 +36,7 @@ pub(crate) struct RequestQueue<T> {
     schedule: Schedule,
     byte_count: usize,
     reads: Vec<Completion<()>>,
+    pub deadlines: CommandDeadlines,
 }
 
 /// A request that was not queued. It must be completed after the queue is unlocked.
@@ -43,7 +45,8 @@ pub(crate) type Refusal<T> = (Completion<T>, RpcError);
 impl<T> RequestQueue<T> {
     pub fn new(leading_term: Option<u64>, leader: Option<NodeId>) -> Self {
         let (batches, schedule, reads) = (VecDeque::new(), Schedule::NextTick, Vec::new());
-        Self { leading_term, leader, batches, schedule, byte_count: 0, reads }
+        let deadlines = CommandDeadlines::default();
+        Self { leading_term, leader, batches, schedule, byte_count: 0, reads, deadlines }
     }
 
     /// Fails unless this node leads, in `term` if given, and at most `max_bytes` are queued.
@@ -104,7 +107,8 @@ impl<T> RequestQueue<T> {
 
     /// Returns whether the read is the only one in the queue.
     pub fn push_read(&mut self, completion: Completion<()>) -> Result<bool, Refusal<()>> {
-        if let Err(error) = self.check_admission(None, usize::MAX) {
+        let admission = self.check_admission(None, usize::MAX);
+        if let Err(error) = admission.and_then(|()| self.deadlines.refuse_if_overdue()) {
             return Err((completion, error));
         }
         if self.reads.len() >= MAX_QUEUED_READ_COUNT {

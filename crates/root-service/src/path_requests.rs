@@ -222,8 +222,11 @@ impl RootService {
         }
         let mut recorded = RecordedRevisions::new();
         let applied = loop {
-            self.confirm_leases(&request, &leases).await?;
-            match self.propose_change(request.clone(), std::mem::take(&mut recorded)).await? {
+            let guard = self.confirm_leases(&request, &leases).await?;
+            let progress =
+                self.propose_change(request.clone(), std::mem::take(&mut recorded)).await?;
+            drop(guard);
+            match progress {
                 ChangeProgress::Applied(applied) => break applied,
                 ChangeProgress::Pending { file } => {
                     let result = self.wait_for_result(&request, file).await;

@@ -60,6 +60,7 @@ mod site_changes;
 mod sites;
 mod stale_model;
 mod stale_tags;
+mod stalled_changes;
 mod status;
 mod tag_bursts;
 mod tagged_removals;

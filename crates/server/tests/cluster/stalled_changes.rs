@@ -1,0 +1,129 @@
+//! Changes that stall in their leader, on the disks of its followers, until another owner has their lock.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use piecelog_client::{Client, File, RequiredLocks};
+use piecelog_proto::GroupId;
+use piecelog_proto::namespace::{Location, NamespaceChange};
+use piecelog_sim_platform::DirectoryFault;
+use tokio::time::sleep;
+
+use crate::fixture::{TestCluster, create_spec, read_text, run_unstarted};
+use crate::lock_holders::{block_links, connect_machine, lock_file};
+
+const NODE_COUNT: usize = 9;
+
+/// A holder sends `change` while the followers of the group that `select_group` returns for "/data" log
+/// nothing, and is cut off. `check` receives what `observe` gives its successor, and the final content.
+fn observe_stalled_change(
+    select_group: impl Fn(&File) -> GroupId,
+    change: impl AsyncFn(&Client, File, RequiredLocks),
+    observe: impl AsyncFn(&Client, &File) -> String,
+    check: impl Fn(String, String),
+) {
+    let mut spec = create_spec(NODE_COUNT);
+    (spec.settings.log_group_count, spec.settings.replacement_timeout) =
+        (2, Duration::from_secs(3600));
+    run_unstarted(1, spec, async |cluster| {
+        cluster.start_nodes(0..NODE_COUNT).await;
+        cluster.wait_until_ready().await;
+        let successor = cluster.connect_client().await;
+        let (holder, machine) = connect_machine(cluster, "holder").await;
+        let data = successor.create("/data", false).await.unwrap();
+        data.append("old".into()).await.unwrap();
+        let mut lock_key = data.key();
+        for index in 0.. {
+            if lock_key.group != data.key().group {
+                break;
+            }
+            lock_key = successor.create(&format!("/lock-{index}"), false).await.unwrap().key();
+        }
+        let locks = lock_file(&holder.attach_file(lock_key, 0)).await;
+        let held_data = holder.open("/data").await.unwrap();
+        held_data.write(0, "old".into()).await.unwrap();
+        let followers = list_followers(cluster, &successor, select_group(&data)).await;
+        let set_hung = |is_hung: bool| {
+            for &index in &followers {
+                let fault = is_hung.then(|| ("/data".into(), DirectoryFault::HungWrites));
+                cluster.machines[index].disk().set_directory_fault(fault);
+            }
+        };
+        set_hung(true);
+        let take_over = async {
+            sleep(Duration::from_secs(1)).await;
+            block_links(cluster, &machine, true, true);
+            let _locks = lock_file(&successor.attach_file(lock_key, 0)).await;
+            let resume = async {
+                sleep(Duration::from_secs(3)).await;
+                set_hung(false);
+            };
+            let (first, ()) = futures::join!(observe(&successor, &data), resume);
+            sleep(Duration::from_secs(10)).await;
+            let last = match successor.lookup("/data").await {
+                Ok(_) => read_text(&data).await.unwrap(),
+                Err(_) => "removed".into(),
+            };
+            check(first, last);
+        };
+        futures::join!(change(&holder, held_data.require_locks(locks.clone()), locks), take_over);
+    });
+}
+
+async fn list_followers(cluster: &TestCluster, client: &Client, group: GroupId) -> Vec<usize> {
+    let mut followers = Vec::new();
+    for index in 0..NODE_COUNT {
+        let replicas = cluster.list_replicas(client, index).await;
+        let replica = replicas.iter().find(|replica| replica.group == group);
+        if replica.is_some_and(|replica| replica.leader != Some(cluster.get_node_id(index))) {
+            followers.push(index);
+        }
+    }
+    followers
+}
+
+#[test]
+fn the_next_holder_does_not_find_a_name_that_a_stalled_removal_takes() {
+    observe_stalled_change(
+        |_| GroupId::ROOT,
+        async |client, _, locks| {
+            let change = NamespaceChange::Remove { location: Location::parse("/data").unwrap() };
+            let _ = client.change_namespace_under_locks(change, Default::default(), &locks).await;
+        },
+        async |client, _| client.lookup("/data").await.map_or("removed", |_| "old").into(),
+        |first, last| assert_eq!([first, last], ["removed"; 2]),
+    );
+}
+
+#[test]
+fn the_next_holder_does_not_read_what_a_stalled_commit_replaces() {
+    for is_truncation in [false, true] {
+        observe_stalled_change(
+            |file| file.key().group,
+            async |_, file, _| match is_truncation {
+                true => drop(file.truncate(0).await),
+                false => drop(file.write(0, "new".into()).await),
+            },
+            async |_, file| read_text(file).await.unwrap(),
+            |first, last| assert_eq!([first, last], [if is_truncation { "" } else { "new" }; 2]),
+        );
+    }
+}
+
+#[test]
+fn a_truncation_that_waits_for_its_admission_spares_the_write_of_the_next_holder() {
+    observe_stalled_change(
+        |file| file.key().group,
+        async |_, file, _| {
+            // These do not change the content, and fill the budget of the leader.
+            let unlocked = file.require_locks(RequiredLocks::default());
+            let truncation = async {
+                sleep(Duration::from_millis(300)).await;
+                let _ = file.truncate(0).await;
+            };
+            futures::join!(join_all((0..40).map(|_| unlocked.truncate(3))), truncation);
+        },
+        async |_, file| file.write(0, "new".into()).await.map(|_| "new".into()).unwrap(),
+        |first, last| assert_eq!(first, last),
+    );
+}
