@@ -173,9 +173,14 @@ fn open_lease(group: Arc<LogGroup>, request: OpenLease, responder: Responder<Ope
 /// Only the log decides that a lease has ended, so an unknown lease is also proposed.
 fn renew_lease(group: Arc<LogGroup>, request: RenewLease, responder: Responder<RenewLease>) {
     let RenewLease { lease, settled, .. } = request;
-    if group.renew_lease(lease).is_some() && settled.is_empty() && !group.must_log_renewal(lease.id)
-    {
-        return responder.respond(Ok(()));
+    let is_tracked = group.renew_lease(lease).is_some();
+    if is_tracked && group.is_lease_ending(lease.id) {
+        let message = format!("the end of lease {} is being logged", lease.id.0);
+        return responder.respond(Err(RpcError::Refused(message)));
+    }
+    if is_tracked && settled.is_empty() && !group.must_log_renewal(lease.id) {
+        // The response proves that the locks of the lease are held, which a deposed leader cannot know.
+        return group.replica.request_read_barrier(|result| responder.respond(result));
     }
     group.propose_with_urgency(Command::SettleLease { lease, settled }, Urgency::Paced, responder);
 }

@@ -30,6 +30,8 @@ pub(super) struct ActiveLease {
     renewal_time: Duration,
     /// Each request adds [`BUSY_REQUEST_INTERVAL`], and the passing time subtracts.
     activity: Duration,
+    /// Whether the last scan has found it expired. Its end may then be proposed at any time.
+    is_expired: bool,
 }
 
 /// Whether the command of a request may wait for those of other clients.
@@ -41,7 +43,7 @@ pub(super) enum Urgency {
 
 impl ActiveLease {
     fn new(secret: Option<LeaseSecret>, renewal_time: Duration) -> Self {
-        Self { secret, renewal_time, activity: Duration::ZERO }
+        Self { secret, renewal_time, activity: Duration::ZERO, is_expired: false }
     }
 
     fn record_request(&mut self, now: Duration) -> Urgency {
@@ -102,6 +104,11 @@ impl LogGroup {
         self.update_leader_state(record_request).flatten()
     }
 
+    pub(super) fn is_lease_ending(&self, lease: LeaseId) -> bool {
+        let find_flag = |leader: &mut LeaderState| Some(leader.leases.get(&lease)?.is_expired);
+        self.update_leader_state(find_flag).flatten() == Some(true)
+    }
+
     pub(super) fn must_log_renewal(&self, lease: LeaseId) -> bool {
         let now = self.update_leader_state(|leader| leader.clock.read_time());
         let state = self.replica.read_state();
@@ -137,9 +144,10 @@ impl LeaderState {
     /// Returns the leases whose age has reached `timeout`, and the highest age.
     fn scan_leases(&mut self, timeout: Duration) -> (Vec<LeaseHandle>, Duration) {
         let (now, mut expired, mut max_age) = (self.clock.read_time(), Vec::new(), Duration::ZERO);
-        for (&id, &ActiveLease { secret, renewal_time, .. }) in &self.leases {
-            let age = now - renewal_time;
-            expired.extend((age >= timeout).then_some(LeaseHandle { id, secret }));
+        for (&id, lease) in &mut self.leases {
+            let age = now - lease.renewal_time;
+            lease.is_expired = age >= timeout;
+            expired.extend(lease.is_expired.then_some(LeaseHandle { id, secret: lease.secret }));
             max_age = max_age.max(age);
         }
         (expired, max_age)

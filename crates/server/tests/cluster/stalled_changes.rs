@@ -1,4 +1,4 @@
-//! Changes that stall in their leader, on the disks of its followers, until another owner has their lock.
+//! Leaders that stall, in a pause or on the disks of their followers, until another owner has a lock.
 
 use std::time::Duration;
 
@@ -7,9 +7,9 @@ use piecelog_client::{Client, File, RequiredLocks};
 use piecelog_proto::GroupId;
 use piecelog_proto::namespace::{Location, NamespaceChange};
 use piecelog_sim_platform::DirectoryFault;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
-use crate::fixture::{TestCluster, create_spec, read_text, run_unstarted};
+use crate::fixture::{TestCluster, create_spec, read_text, run_cluster, run_unstarted};
 use crate::lock_holders::{block_links, connect_machine, lock_file};
 
 const NODE_COUNT: usize = 9;
@@ -72,7 +72,7 @@ fn observe_stalled_change(
 
 async fn list_followers(cluster: &TestCluster, client: &Client, group: GroupId) -> Vec<usize> {
     let mut followers = Vec::new();
-    for index in 0..NODE_COUNT {
+    for index in 0..cluster.machines.len() {
         let replicas = cluster.list_replicas(client, index).await;
         let replica = replicas.iter().find(|replica| replica.group == group);
         if replica.is_some_and(|replica| replica.leader != Some(cluster.get_node_id(index))) {
@@ -126,4 +126,29 @@ fn a_truncation_that_waits_for_its_admission_spares_the_write_of_the_next_holder
         async |_, file| file.write(0, "new".into()).await.map(|_| "new".into()).unwrap(),
         |first, last| assert_eq!(first, last),
     );
+}
+
+#[test]
+fn a_deposed_leader_confirms_no_lock() {
+    run_cluster(3, async |cluster, successor| {
+        let (holder, machine) = connect_machine(cluster, "holder").await;
+        let file = holder.create("/lock", false).await.unwrap();
+        let locks = lock_file(&file).await;
+        // The lease then has no settlements, which would be logged.
+        sleep(Duration::from_secs(5)).await;
+        let followers = list_followers(cluster, successor, file.key().group).await;
+        let leader = &cluster.machines[(0..3).find(|index| !followers.contains(index)).unwrap()];
+        machine.pause_process();
+        leader.pause_process();
+        for follower in followers.iter().map(|&index| cluster.machines[index].host()) {
+            for host in [leader.host(), machine.host()] {
+                cluster.simulation.network.set_link_blocked(host, follower, true);
+                cluster.simulation.network.set_link_blocked(follower, host, true);
+            }
+        }
+        let _locks = lock_file(&successor.attach_file(file.key(), 0)).await;
+        leader.resume_process();
+        machine.resume_process();
+        assert_ne!(timeout(Duration::from_secs(5), locks.confirm_locks()).await, Ok(Ok(())));
+    });
 }
