@@ -4,9 +4,11 @@ import errno
 import fcntl
 import os
 import subprocess
+import time
 from pathlib import Path
 
 import pytest
+from cluster_fixtures import wait_until
 
 
 def test_a_tag_equals_a_copy_from_before_the_live_files_were_removed(
@@ -159,3 +161,30 @@ def test_copies_of_two_tags_share_no_file(path, client, directory, tmp_path):
     subprocess.check_call(["cp", "-a", *tags, tmp_path])
     statuses = [(tmp_path / tag.name / "grid").stat() for tag in tags]
     assert [(item.st_mode & 0o777, item.st_nlink) for item in statuses] == [(0o644, 2), (0o600, 2)]
+
+
+@pytest.mark.parametrize("selector", ["step-1", "step-*"])
+def test_times_advance_whenever_a_selector_selects_another_tree(path, client, directory, selector):
+    def replace_tag():
+        client.add_directory_tag(directory, "step-1", replace=True)
+
+    def add_tag_again():
+        client.remove_directory_tag(directory, "step-1")
+        client.add_directory_tag(directory, "step-1")
+
+    changes = [replace_tag, add_tag_again]
+    if "*" in selector:
+        changes.append(lambda: client.add_directory_tag(directory, "step-2"))
+        changes.append(lambda: client.remove_directory_tag(directory, "step-2"))
+    client.add_directory_tag(directory, "step-1")
+    tagged, inode_numbers = Path(f"{path.parent}@{selector}"), set()
+    for index, change in enumerate(changes):
+        path.write_bytes(b"%d" % index)
+        # `make` would now build a target from the tree that the selector still selects.
+        build_time = time.time_ns()
+        wait_until(lambda: time.time_ns() > build_time + 2_000_000)  # noqa: B023
+        change()
+        for status in (tagged.stat(), (tagged / "grid").stat()):
+            assert min(status.st_mtime_ns, status.st_ctime_ns) > build_time
+            assert status.st_ino not in inode_numbers
+            inode_numbers.add(status.st_ino)

@@ -8,6 +8,7 @@ mod chunks;
 mod losses;
 mod queries;
 mod restricted;
+mod selection_times;
 mod selectors;
 mod tagged_paths;
 
@@ -27,6 +28,7 @@ use self::chunks::ChunkTable;
 pub use self::chunks::{Chunk, TreeCapture};
 pub use self::restricted::{ChunkIndex, ScopedTags};
 use self::tagged_paths::TaggedPaths;
+use crate::tree::ChangeContext;
 
 /// A clone takes constant time. A snapshot stores `trees` and `chunks` separately, in chunks.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -69,6 +71,12 @@ pub struct StoredTree {
     /// The files whose versions a recovery has lost.
     #[serde(default)]
     lost_files: OrdSet<FileId>,
+    /// Whether its path and name have selected another tree before. Set from feature level 5, like the next.
+    #[serde(default)]
+    has_reused_name: bool,
+    /// When a tag between this tree and the next one of its directory was last removed.
+    #[serde(default)]
+    later_removal_unix_ms: u64,
 }
 
 impl DirectoryTags {
@@ -141,7 +149,8 @@ impl DirectoryTags {
         tree
     }
 
-    fn remove_tree(&mut self, key: TreeKey) {
+    fn remove_tree(&mut self, key: TreeKey, context: ChangeContext) {
+        self.record_removal_time(key, context);
         let tree = self.take_tree(key);
         self.end_tree(key.version, tree.chunk_ids.iter());
     }

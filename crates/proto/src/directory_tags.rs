@@ -169,6 +169,10 @@ pub struct TaggedLookup {
     /// Absent for [`TreeSelection::Key`], and from nodes of format version 4.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub tree_path: Option<String>,
+    /// A time since which the selector of [`TreeSelection::InPath`] has selected this tree. Absent for a
+    /// version, and for a name that no other tree has had.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub selected_unix_ms: Option<u64>,
 }
 
 /// Replaces the symbolic links in `location` with their targets. The response is `None` if they cannot

@@ -11,3 +11,12 @@
 Refusing every such name was rejected, because archives contain names such as `icon` and `icon@2x`.
 
 **Cost.** A lookup below a directory tag sends one request to the log group, if its file has at least 1 MiB. Two tags no longer share the cached pages of an unchanged file.
+
+## Times below a directory tag
+
+`make` missed a new tag behind `run@step-*/grid` if the file was written before the target was built, as it is when a step is tagged after its last write. The root group now
+records when a name is reused, and when a removal lets a pattern select an earlier tree. The mount shows no earlier time than that of the selection.
+
+Using the time of the tag for every name, as file tags do, was rejected: `cp -a run@step-1` would lose all recorded times. A rename of another tagged directory onto the name still changes only the inode numbers.
+
+**Test.** `test_times_advance_whenever_a_selector_selects_another_tree`.

@@ -41,6 +41,11 @@ impl TaggedTree {
         &self.lookup.relative_path
     }
 
+    /// See [`TaggedLookup::selected_unix_ms`].
+    pub fn get_selection_unix_ms(&self) -> Option<u64> {
+        self.lookup.selected_unix_ms
+    }
+
     /// See [`TaggedLookup::tree_path`].
     pub fn tree_path(&self) -> Option<&str> {
         self.lookup.tree_path.as_deref()

@@ -59,7 +59,11 @@ pub(crate) fn build_attributes(node: &Node, status: VersionStatus) -> FileAttr {
         _ => node.entry.changed_unix_ms,
     };
     let changed = changed_unix_ms.map_or(modified, ModificationTime::from_unix_ms);
-    let time = convert_from_unix_ns(match node.selector {
+    let selected_unix_ms = node.tagged.as_ref().and_then(|tagged| tagged.selected_unix_ms);
+    let min_unix_ns =
+        selected_unix_ms.map_or(i64::MIN, |ms| ModificationTime::from_unix_ms(ms).unix_ns);
+    let convert_time = |unix_ns: i64| convert_from_unix_ns(unix_ns.max(min_unix_ns));
+    let time = convert_time(match node.selector {
         // A rename onto the name changes the content of a selector too.
         Some(VersionSelector::Number(_) | VersionSelector::Tag(_)) if node.tagged.is_none() => {
             changed.unix_ns
@@ -85,7 +89,7 @@ pub(crate) fn build_attributes(node: &Node, status: VersionStatus) -> FileAttr {
         blocks: status.size.saturating_sub(status.hole_bytes).div_ceil(512),
         atime: node.entry.accessed_unix_ns.map_or(time, convert_from_unix_ns),
         mtime: time,
-        ctime: convert_from_unix_ns(changed.unix_ns),
+        ctime: convert_time(changed.unix_ns),
         crtime: time,
         kind,
         perm: node.entry.mode,

@@ -34,6 +34,7 @@ impl Node {
             return get_other_number(self.entry.id);
         };
         let hasher = BuildHasherDefault::<DefaultHasher>::new();
+        let selection = self.tagged.as_ref().map(|tagged| (tagged.tree, tagged.selected_unix_ms));
         let hash = match (&self.selector, self.find_first_open()) {
             (_, Some(file)) if self.shares_number_across_versions() => {
                 return file.get_inode_number();
@@ -43,7 +44,7 @@ impl Node {
                 hasher.hash_one((key.id, pattern))
             }
             // The same version can have other attributes in another tree.
-            _ => hasher.hash_one((key.id, version, self.tagged.as_ref().map(|tagged| tagged.tree))),
+            _ => hasher.hash_one((key.id, version, selection)),
         };
         INodeNo(VERSION_PREFIX | hash >> 2)
     }

@@ -70,6 +70,8 @@ pub(crate) struct TaggedNode {
     pub(crate) tree: TreeKey,
     /// Differs between the names of one tree, because the kernel allows a directory only one.
     pub(crate) view: u64,
+    /// The earliest modification and change time, if the selector can have selected another tree before.
+    pub(crate) selected_unix_ms: Option<u64>,
     pub(crate) entry: TaggedEntry,
 }
 

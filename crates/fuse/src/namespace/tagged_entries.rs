@@ -8,9 +8,7 @@ use std::sync::Arc;
 
 use fuser::asynchronous::EntryResponse;
 use fuser::{Errno, FileType};
-use piecelog_client::{
-    EntryKey, ErrorKind, Inode, InodeId, Location, TaggedEntry, TreeKey, VersionSelector,
-};
+use piecelog_client::{EntryKey, ErrorKind, Inode, InodeId, Location, VersionSelector};
 use piecelog_proto::directory_tags::TreeSelection;
 
 use crate::error::{Result, convert_error};
@@ -39,13 +37,10 @@ impl Namespace {
             result => result.map_err(convert_error)?,
         };
         let tree = tree.ok_or(Errno::ENOENT)?;
-        let view = compute_hash((&child.key, tree.tag().key));
-        Ok(self.register_tagged_node(build_node(
-            tree.tag().key,
-            view,
-            child.key,
-            tree.top().clone(),
-        )))
+        let (key, selected_unix_ms) = (tree.tag().key, tree.get_selection_unix_ms());
+        let view = compute_hash((&child.key, key, selected_unix_ms));
+        let top = TaggedNode { tree: key, view, selected_unix_ms, entry: tree.top().clone() };
+        Ok(self.register_tagged_node(build_node(child.key, top)))
     }
 
     /// Resolves `key` in the tagged `directory`.
@@ -58,7 +53,7 @@ impl Namespace {
             Location::from_name(directory.entry.inode.id, &key.name).map_err(convert_error)?;
         let child = self.client.look_up_tagged(location, TreeSelection::Key(directory.tree)).await;
         let entry = child.map_err(convert_error)?.ok_or(Errno::ENOENT)?.top().clone();
-        let mut node = build_node(directory.tree, directory.view, key, entry);
+        let mut node = build_node(key, TaggedNode { entry, ..*directory });
         node.reported_status = self.files.fetch_tagged_status(&node).await;
         Ok(self.register_tagged_node(node))
     }
@@ -74,7 +69,7 @@ impl Namespace {
         let children = entries.map_err(convert_error)?.into_iter().map(|(name, entry)| {
             let version = entry.content.map(|content| content.version).unwrap_or_default();
             let child =
-                build_node(tagged.tree, tagged.view, EntryKey::new(node.entry.id, &name), entry);
+                build_node(EntryKey::new(node.entry.id, &name), TaggedNode { entry, ..*tagged });
             (name, child.compute_inode_number(version), get_file_type(child.entry.kind))
         });
         Ok(directories.into_iter().chain(children).collect())
@@ -86,11 +81,12 @@ impl Namespace {
     }
 }
 
-fn build_node(tree: TreeKey, view: u64, key: EntryKey, entry: TaggedEntry) -> Node {
+fn build_node(key: EntryKey, tagged: TaggedNode) -> Node {
+    let TaggedNode { tree, view, entry, .. } = &tagged;
     let id = InodeId(TAGGED_ID_PREFIX | compute_hash((view, entry.inode.id)) >> 3);
     let version = entry.content.map_or(tree.version, |content| content.version);
     let node = Node::new(key, Inode { id, ..entry.inode });
-    let tagged = Some(Arc::new(TaggedNode { tree, view, entry }));
+    let tagged = Some(Arc::new(tagged));
     Node { selector: Some(VersionSelector::Number(version)), tagged, ..node }
 }
 

@@ -253,6 +253,8 @@ impl DirectoryTags {
             entry_count,
             chunk_ids,
             lost_files: Default::default(),
+            has_reused_name: false,
+            later_removal_unix_ms: 0,
         };
         self.insert_tree(TreeKey { directory, version }, tree);
         self.attempts[&id].draft = None;
@@ -398,7 +400,7 @@ impl Namespace {
                 let key = tags.find_named_tree(inode.id, &name);
                 let key = key
                     .ok_or_else(|| format_error!(VersionNotFound, "tag {name:?} does not exist"))?;
-                tags.remove_tree(key);
+                tags.remove_tree(key, context);
                 self.audit_directory_tag(caller.as_deref(), ("tag rm", name), key, context);
                 Ok(Some(AppliedChange { tag_version: Some(key.version), ..inode.into() }))
             }
@@ -428,6 +430,8 @@ impl Namespace {
     fn finish_attempt(&mut self, id: AttemptId, result: Result<Version>, context: ChangeContext) {
         let tags = &mut self.directory_tags;
         let attempt = tags.attempts.remove(&id).expect("the attempt exists");
+        // `publish_draft` has taken the draft, unless the tag already had an equal tree.
+        let is_new_tree = attempt.draft.is_none();
         tags.discard_draft(attempt.draft);
         tags.finished_attempt_count += 1;
         let result = result.map(|version| {
@@ -440,6 +444,10 @@ impl Namespace {
         }
         if let Ok(AppliedChange { tag_version: Some(version), .. }) = result {
             let key = TreeKey { directory: attempt.directory, version };
+            if context.feature_level >= 5 && is_new_tree {
+                let is_reused = self.is_former_name(key.directory, &attempt.tag.name);
+                self.directory_tags.trees[&key].has_reused_name = is_reused;
+            }
             self.record_selectors(key.directory, version..=version);
             self.record_selectors(key.directory, &attempt.tag.name..=&attempt.tag.name);
             self.audit_directory_tag(
@@ -457,7 +465,7 @@ impl Namespace {
         let expired =
             tags.deadlines.iter().take_while(|&&(deadline_ms, _)| deadline_ms <= clock_ms);
         for key in Vec::from_iter(expired.take(MAX_EXPIRIES_PER_COMMAND).map(|&(_, key)| key)) {
-            tags.remove_tree(key);
+            tags.remove_tree(key, context);
         }
         for (id, attempt) in tags.attempts.clone() {
             if attempt.find_deadline_ms().is_some_and(|deadline_ms| deadline_ms <= clock_ms) {

@@ -38,6 +38,7 @@ impl Namespace {
     ) -> Result<Option<TaggedLookup>> {
         let LookupTagged { location, min_version, .. } = request;
         let tags = &self.directory_tags;
+        let mut selected_unix_ms = None;
         let (key, base, names) = match &request.tree {
             TreeSelection::InPath => {
                 let is_wait = !request.poll_timeout.is_zero();
@@ -56,7 +57,11 @@ impl Namespace {
                             _ => error,
                         });
                     }
-                    key => (key?, directory, names),
+                    key => {
+                        let key = key?;
+                        selected_unix_ms = tags.find_selection_unix_ms(key, &selector);
+                        (key, directory, names)
+                    }
                 }
             }
             TreeSelection::Selector(selector) => {
@@ -73,7 +78,7 @@ impl Namespace {
         let tag = describe_tree(key, tree, clock_ms);
         let has_path = !matches!(request.tree, TreeSelection::Key(_));
         let tree_path = has_path.then(|| self.build_tree_path(key));
-        Ok(Some(TaggedLookup { tag, entry, relative_path, tree_path }))
+        Ok(Some(TaggedLookup { tag, entry, relative_path, tree_path, selected_unix_ms }))
     }
 
     pub fn list_directory_tags(

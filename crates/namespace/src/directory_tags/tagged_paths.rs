@@ -153,6 +153,14 @@ impl Namespace {
         self.directory_tags.paths.insert_ranges([build_range(&path, first, last)]);
     }
 
+    /// Returns whether `name` is recorded for the path of `directory`.
+    pub(super) fn is_former_name(&self, directory: InodeId, name: &str) -> bool {
+        let selector = VersionSelector::Tag(name.into());
+        self.directory_tags
+            .paths
+            .contains_selector(&self.build_directory_path(directory), &selector)
+    }
+
     /// Records that the `count` versions before the next one may have named lost tags.
     pub(crate) fn record_skipped_versions(&mut self, count: u64) {
         let last_version = self.directory_tags.last_version.0;

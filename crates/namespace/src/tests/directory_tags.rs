@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use piecelog_proto::codec;
 use piecelog_proto::directory_tags::{
-    ChangeDirectoryTag, ListTaggedEntries, MAX_TAGGED_ENTRY_COUNT, TagChange, TaggedContent,
-    TreeKey,
+    ChangeDirectoryTag, ListTaggedEntries, LookupTagged, MAX_TAGGED_ENTRY_COUNT, TagChange,
+    TaggedContent, TreeKey, TreeSelection,
 };
 use piecelog_proto::namespace::EntryKey;
 use piecelog_proto::publication::NewTag;
@@ -192,4 +192,28 @@ fn a_draft_from_before_a_reconciliation_is_not_published() {
     fixture.apply_tag_command(TagCommand::FinishDraft { attempt, version, result: Ok(2) });
     let directory = fixture.get_inode("/run").id;
     assert_eq!(fixture.namespace.directory_tags.list_trees(), [TreeKey { directory, version }]);
+}
+
+#[test]
+fn a_reused_name_has_a_selection_time_from_feature_level_5() {
+    for (feature_level, expected) in [(4, None), (5, Some(1))] {
+        let mut fixture = Fixture { feature_level, ..Fixture::new() };
+        fixture.create_file("/run/grid");
+        let find_time = |fixture: &Fixture| {
+            let request = LookupTagged {
+                location: parse_path("/run@step"),
+                tree: TreeSelection::InPath,
+                min_version: Version(0),
+                poll_timeout: Duration::ZERO,
+            };
+            fixture.namespace.look_up_tagged(&request, 0).unwrap().unwrap().selected_unix_ms
+        };
+        // The second call finds an equal tree.
+        (0..2).for_each(|_| _ = fixture.add_tag("step", 2).unwrap());
+        assert_eq!(find_time(&fixture), None);
+        fixture.request_tag_change(TagChange::Remove { name: "step".into() });
+        fixture.add_tag("step", 2).unwrap();
+        assert_eq!(find_time(&fixture), expected);
+        fixture.check_snapshot();
+    }
 }
