@@ -9,10 +9,10 @@ The options were compared by reasoning, and only the chosen ones were built.
 |---|---|---|
 | Log leaders report their usage periodically | The write rate times the interval, and unbounded while the root group is down | Periodic requests |
 | Each log group may use all the room that it last heard of | The room times the number of other groups | Periodic requests |
-| **Allowances that together never exceed the room** | None | Chosen. A commit that finds too little is repeated, and a grant needs all log groups |
+| **Allowances that together never exceed the room** | None | Chosen. A commit that finds too little is repeated |
 
-A grant adds a quarter of the remaining room to the demand, so the number of grants is logarithmic in the quota. The root group stores none of them: each grant follows
-a logged round that reads all groups and voids delayed grants. Nothing runs while no file outgrows its allowance.
+A grant adds a quarter of the remaining room to the demand, so the number of grants is logarithmic in the quota. The root group stores none of them: the leader keeps
+a [ledger](../bugs/quotas/serial-grants.md) in memory, after one logged read of each group per term, which voids delayed grants. Nothing runs while no file outgrows its allowance.
 
 If a grant could be taken back at once, two groups near the limit would take it from each other before either client repeats its commit. The demanded part therefore stays for 2 s.
 

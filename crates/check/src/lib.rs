@@ -8,6 +8,7 @@ mod checks;
 mod data;
 mod failed_reads;
 mod history;
+mod quotas;
 mod recorder;
 mod report;
 mod workload;
@@ -19,6 +20,7 @@ pub use history::{
     Call, Entry, Interface, Operation, Outcome, ParseError, Reply, Selector, format_history,
     parse_history,
 };
+pub use quotas::{QuotaCounts, QuotaFailure, run_quota_round};
 pub use recorder::Recorder;
 pub use report::{CheckReport, InterfaceCounts, Promise, Violation};
 pub use workload::{WorkloadOptions, read_back, run_buffered_client, run_client};

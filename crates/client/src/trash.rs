@@ -1,6 +1,7 @@
 //! Lists, restores and deletes the files in the trash.
 
 use std::cmp::Reverse;
+use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use piecelog_proto::namespace::{Location, NamespaceChange};
@@ -119,7 +120,36 @@ impl Client {
     /// Sets the policy for later removals below the directory `path`. With `None`, that of its parent
     /// applies. It needs an admin token.
     pub async fn set_trash_policy(&self, path: &str, policy: Option<TrashPolicy>) -> Result<()> {
-        let change = NamespaceChange::SetTrashPolicy { location: Location::parse(path)?, policy };
+        self.change_trash_policy(path, policy, [false; 2]).await
+    }
+
+    /// Like [`Self::set_trash_policy`], but a field that is `None` stays as it is. Returns the policy,
+    /// apart from concurrent changes.
+    pub async fn update_trash_policy(
+        &self,
+        path: &str,
+        retention: Option<Duration>,
+        all_files: Option<bool>,
+    ) -> Result<TrashPolicy> {
+        let old = self.get_trash_policy(path).await?;
+        let policy = TrashPolicy {
+            retention: retention.unwrap_or(old.retention),
+            all_files: all_files.unwrap_or(old.all_files),
+        };
+        self.change_trash_policy(path, Some(policy), [retention.is_none(), all_files.is_none()])
+            .await?;
+        Ok(policy)
+    }
+
+    async fn change_trash_policy(
+        &self,
+        path: &str,
+        policy: Option<TrashPolicy>,
+        [keeps_retention, keeps_all_files]: [bool; 2],
+    ) -> Result<()> {
+        let location = Location::parse(path)?;
+        let change =
+            NamespaceChange::SetTrashPolicy { location, policy, keeps_retention, keeps_all_files };
         self.change_namespace(change).await.map(drop)
     }
 }

@@ -10,6 +10,7 @@ mod fault;
 mod interfaces;
 mod load;
 mod proxy;
+mod quotas;
 mod recording;
 mod run;
 mod service;

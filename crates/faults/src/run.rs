@@ -1,7 +1,7 @@
 //! Injects one fault after another while recording clients and a benchmark run.
 //!
 //! The run fails on a violation in the history, an error in the benchmark, a node that exits by
-//! itself, a majority that refuses writes, or a cluster that does not regain full redundancy.
+//! itself, a wrong decision of a quota, a majority that refuses writes, or a cluster that does not regain full redundancy.
 
 use std::io::{BufRead, BufReader};
 use std::ops::Range;
@@ -27,6 +27,7 @@ use crate::fault::{Fault, Injection};
 use crate::interfaces::InterfaceArguments;
 use crate::load::Benchmark;
 use crate::proxy::Peer;
+use crate::quotas::fill_quotas;
 use crate::recording::{load_histories, verify_history};
 
 const RECORDER_COUNT: usize = 3;
@@ -66,6 +67,9 @@ pub struct RunArguments {
     /// As for `piecelog bench forecast`
     #[arg(long, default_value = "8MiB")]
     file_size: String,
+    /// Also fill quotas, which must refuse exactly the changes that exceed them
+    #[arg(long, conflicts_with = "disk_size")]
+    quotas: bool,
     #[command(flatten)]
     cluster: ClusterArguments,
     #[command(flatten)]
@@ -74,7 +78,7 @@ pub struct RunArguments {
 
 /// How the injection of the faults has ended.
 #[derive(PartialEq)]
-enum Outcome {
+pub enum Outcome {
     Recovered,
     /// The cluster may stay unavailable, so nothing waits for it.
     Failed,
@@ -165,10 +169,16 @@ pub fn run_faults(arguments: &RunArguments) -> anyhow::Result<CheckReport> {
         let (cli, outcome) = (cluster.cli.clone(), OnceLock::new());
         std::thread::scope(|scope| {
             let load = scope.spawn(|| run_benchmarks(&cli, arguments, &outcome));
+            let quota_load = arguments
+                .quotas
+                .then(|| scope.spawn(|| fill_quotas(&cli.config_path, arguments.seed, &outcome)));
             let result = inject_faults(cluster, &mut recorders, arguments);
             outcome
                 .get_or_init(|| if result.is_ok() { Outcome::Recovered } else { Outcome::Failed });
-            result.and(load.join().expect("the load does not panic"))
+            let loads = [load].into_iter().chain(quota_load);
+            loads.fold(result, |result, load| {
+                result.and(load.join().expect("the load does not panic"))
+            })
         })?;
         let histories: Vec<_> =
             recorders.into_iter().map(RecorderProcess::finish).collect::<Result<_, _>>()?;

@@ -29,6 +29,11 @@ fn promises_hold_when_links_fail() {
 }
 
 #[test]
+fn quotas_refuse_exactly_what_exceeds_them_when_nodes_fail() {
+    run_faults_with_options("kill,pause,cut-off,kill-all", &["--quotas"]);
+}
+
+#[test]
 fn promises_hold_when_disks_fail() {
     run_faults("wipe-without-peer,roll-back-without-peer,flip-bits");
 }

@@ -66,17 +66,17 @@ impl Namespace {
                 );
                 vec![AuditRecord { path: Some(path.as_str().into()), ..record }]
             }
-            NamespaceChange::SetTrashPolicy { location, policy } => {
+            NamespaceChange::SetTrashPolicy { location, policy, .. } => {
                 let detail = policy.map_or("--inherit".into(), describe_trash_policy);
                 vec![AuditRecord { detail: detail.into(), ..draft("trash policy", location, None) }]
             }
-            NamespaceChange::SetQuota { location, limits: Some(limits) } => {
+            NamespaceChange::SetQuota { location, limits: Some(limits), .. } => {
                 vec![AuditRecord {
                     detail: describe_quota_limits(limits).into(),
                     ..draft("quota set", location, None)
                 }]
             }
-            NamespaceChange::SetQuota { location, limits: None } => {
+            NamespaceChange::SetQuota { location, limits: None, .. } => {
                 vec![draft("quota rm", location, None)]
             }
             NamespaceChange::Rename { source, target, replace } => {

@@ -13,7 +13,7 @@ use crate::{AppliedChange, ChangeProgress, Creation, Namespace, RecordedRevision
 impl Namespace {
     pub(crate) fn apply_request(
         &mut self,
-        request: ChangeNamespace,
+        mut request: ChangeNamespace,
         recorded: &RecordedRevisions,
         map: &ClusterMap,
         context: ChangeContext,
@@ -26,6 +26,7 @@ impl Namespace {
             return Ok(ChangeProgress::RemovingTree);
         }
         let context = context.with_options(&request.options);
+        self.fill_kept_settings(&mut request.change, context);
         let audit_drafts =
             self.draft_audit_records(&request.change, &request.options, context.unix_ms);
         let result = match self.apply_change(request, recorded, map, context) {
@@ -72,7 +73,8 @@ impl Namespace {
             self.record_links(&change, scope);
         }
         self.protect_tagged_trees(&change, context.feature_level)?;
-        self.tree.check_quotas(&change)?;
+        self.protect_directory_settings(&change, &options, context)?;
+        self.tree.check_quotas(&change, context)?;
         if let Some(file) = self.find_blocking_file(&change) {
             return Ok(ChangeProgress::Pending { file });
         }
@@ -171,10 +173,10 @@ impl Namespace {
                 self.purge_files(&removals)?;
                 self.tree.get_existing_inode(InodeId::ROOT).into()
             }
-            NamespaceChange::SetTrashPolicy { location, policy } => {
+            NamespaceChange::SetTrashPolicy { location, policy, .. } => {
                 self.set_trash_policy(&location, policy)?.into()
             }
-            NamespaceChange::SetQuota { location, limits } => {
+            NamespaceChange::SetQuota { location, limits, .. } => {
                 self.tree.set_quota(&location, limits, context)?.into()
             }
             NamespaceChange::LinkBackup { location, inode } => {

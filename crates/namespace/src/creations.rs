@@ -73,6 +73,10 @@ impl Namespace {
         let Creation { request_id, location, options, .. } = &creation;
         let context = context.with_options(options);
         self.pending_locations.remove(location);
+        if self.tree.is_outdated_account(location, creation.account, context) {
+            // Without a result, the request is applied again.
+            return self.delete_files([file]);
+        }
         // A rename may have taken the name, or moved a parent, since the creation began.
         let change = NamespaceChange::CreateFile { location: location.clone(), exist_ok: false };
         let result = result.and_then(|()| check_permission(&self.tree, &change, options));

@@ -105,6 +105,10 @@ impl Holds {
         self.unlinked_files.iter().copied()
     }
 
+    pub(super) fn has_unlinked_file(&self, file: FileKey) -> bool {
+        self.unlinked_files.contains(&file)
+    }
+
     /// Returns whether only holds kept `file`. Their end then no longer deletes it.
     pub(super) fn take_unlinked_file(&mut self, file: FileKey) -> bool {
         self.unlinked_files.remove(&file).is_some()

@@ -8,12 +8,14 @@
 mod audit;
 mod changes;
 mod creations;
+mod directory_settings;
 mod directory_tags;
 mod feed;
 mod holds;
 mod legacy;
 mod permissions;
 mod preconditions;
+mod quotas;
 mod reconciliation;
 mod renames;
 mod replaced_files;
@@ -67,7 +69,6 @@ pub use self::tree_removals::TreeRemoval;
 /// A file ID is its log group's ID followed by a counter of this many bits. The IDs of a group are
 /// therefore dense, and its tombstones merge into few ranges.
 const FILE_COUNTER_BITS: u32 = 40;
-const MAX_DEPARTING_FILE_COUNT: usize = 1024;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum NamespaceCommand {
@@ -263,15 +264,6 @@ impl Namespace {
 
     pub fn has_intent(&self, file: FileKey) -> bool {
         self.intents.contains_key(&file)
-    }
-
-    /// Returns some of the removed files that their log groups are about to delete or trash.
-    pub fn list_departing_files(&self) -> Vec<FileKey> {
-        let intents = self.intents.iter().take(MAX_DEPARTING_FILE_COUNT);
-        let is_departure = |intent: &Intent| {
-            matches!(intent, Intent::Release | Intent::Trash(_) | Intent::Delete { .. })
-        };
-        intents.filter(|(_, intent)| is_departure(intent)).map(|(&file, _)| file).collect()
     }
 
     pub fn count_intents(&self) -> usize {

@@ -153,7 +153,7 @@ impl Namespace {
         require_directory(&inode, location).map(|()| self.find_trash_policy(inode.id))
     }
 
-    fn find_trash_policy(&self, directory: InodeId) -> TrashPolicy {
+    pub(crate) fn find_trash_policy(&self, directory: InodeId) -> TrashPolicy {
         let mut directories = self.tree.iter_directories(directory);
         directories.find_map(|id| self.trash.policies.get(&id)).copied().unwrap_or_default()
     }

@@ -95,10 +95,12 @@ impl Namespace {
             if let Some(parent) = parent {
                 self.check_listings(directory.id, parent, options)?;
             }
-            // A directory with tags cannot be removed, so it keeps its entries too.
+            // A directory that cannot be removed for its tags or settings keeps its entries too.
             for id in parent.into_iter().flat_map(|id| self.tree.iter_directories(id)) {
                 let entry = self.tree.get_entry(id).expect("the directory is not the root");
-                self.protect_tagged_trees(&self.build_removal(entry)?, context.feature_level)?;
+                let removal = self.build_removal(entry)?;
+                self.protect_tagged_trees(&removal, context.feature_level)?;
+                self.protect_directory_settings(&removal, options, context)?;
                 if id == directory.id {
                     break;
                 }

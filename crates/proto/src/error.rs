@@ -102,8 +102,19 @@ pub enum RpcError {
     /// Refused because another client may have buffered writes to `file`. The caller recalls them.
     #[error("a mount has not committed its buffered writes to the file with ID {file}")]
     Delegated { file: FileId },
-    /// Refused because the file's account lacks allowance, which the leader now requests. The caller
-    /// repeats the request at that leader, before another log group can take the grant.
-    #[error("the root group has not granted room in the quota yet")]
-    NoAllowance,
+}
+
+/// Format 4 has this text too, and cannot decode a further variant of [`RpcError`].
+const MISSING_ALLOWANCE_MESSAGE: &str = "the root group has not granted room in the quota yet";
+
+impl RpcError {
+    /// Refuses a growth for which the account lacks allowance, which the leader now requests. The
+    /// caller repeats the request at that leader, before another log group can take the grant.
+    pub fn describe_missing_allowance() -> Self {
+        Self::Refused(MISSING_ALLOWANCE_MESSAGE.into())
+    }
+
+    pub fn is_missing_allowance(&self) -> bool {
+        matches!(self, Self::Refused(message) if message == MISSING_ALLOWANCE_MESSAGE)
+    }
 }

@@ -55,28 +55,36 @@ pub struct Account {
 }
 
 /// Asks for an allowance for requests that have found too little. It is granted before the response,
-/// unless other groups are about to use the remaining room. The response is the tightest limit, if any.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+/// unless other groups are about to use the remaining room. The response has the tightest limit only
+/// if `max_bytes` may exceed it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RequestAllowance {
     pub group: GroupId,
     pub account: InodeId,
-    /// The least and the most by which one of the requests grows its file, and the sum of all.
+    /// The least and the most by which one of the requests grows its file, and the growth by all.
     pub min_bytes: u64,
     pub max_bytes: u64,
     pub total_bytes: u64,
+    /// The growth by each request. Format 4 lacks it.
+    #[serde(default)]
+    pub byte_counts: Vec<u64>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ByteLimit {
     pub path: String,
     pub max_bytes: u64,
+    /// At most this many bytes were free at some time during the [`RequestAllowance`] call.
     pub free_bytes: u64,
+    /// The used bytes of the caller's account from which `free_bytes` was computed. Format 4 lacks it.
+    #[serde(default)]
+    pub account_bytes: Option<u128>,
 }
 
 impl ByteLimit {
     /// Fails if a growth of `byte_count` exceeds the limit.
     pub fn check_growth(&self, byte_count: u64) -> Result<(), Error> {
-        let Self { path, max_bytes, free_bytes } = self;
+        let Self { path, max_bytes, free_bytes, .. } = self;
         if byte_count <= *free_bytes {
             return Ok(());
         }
@@ -111,6 +119,9 @@ pub struct UpdateAccounts {
     pub assignments: Vec<(FileId, Option<InodeId>)>,
     /// Lowers the allowance of each account to at most this many bytes.
     pub reductions: Vec<(InodeId, u64)>,
-    /// Adds to the allowance of an account, which commits may have used since the last round.
+    /// Sets the allowance of an account. It is sent only below format version 5.
     pub grant: Option<(InodeId, u64)>,
+    /// Adds to the allowance of each account, after the reductions. It needs format version 5.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub additions: Vec<(InodeId, u64)>,
 }

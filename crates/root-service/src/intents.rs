@@ -13,7 +13,7 @@ use piecelog_namespace::{
 use piecelog_proto::log::{CreateHistory, DeleteHistories};
 use piecelog_proto::publication::UntaggedFile;
 use piecelog_proto::trash::RestoreHistory;
-use piecelog_proto::{FileKey, Result, RpcError};
+use piecelog_proto::{FileKey, GroupId, Result, RpcError};
 use piecelog_raft::Replica;
 use piecelog_service::NodeContext;
 use tokio::sync::watch;
@@ -25,10 +25,16 @@ use super::{RootMachine, RootService};
 
 /// The limit is per log group, so that an unavailable group delays no other.
 const MAX_RUNNING_INTENTS_PER_GROUP: usize = 64;
+/// Further intents whose attempts fail keep their places among the running ones.
+const MAX_POSTPONED_INTENTS_PER_GROUP: usize = 1024;
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 /// While no request waits for an intent, they start together at this interval. Their commits then share
 /// the writes of the logs, instead of each delaying the next change of a sequential client.
 const BATCH_INTERVAL: Duration = Duration::from_millis(20);
+
+/// The files whose intents have failed an attempt, with the time of the last failure. They have their
+/// own limit of running intents, because they may wait for a quota or a cache instead of their group.
+type PostponedFiles = BTreeMap<GroupId, BTreeMap<FileKey, Instant>>;
 
 /// The queued intents that requests wait for. The removal of a sender wakes its requests.
 pub(super) type QueuedIntents = Mutex<BTreeMap<FileKey, watch::Sender<()>>>;
@@ -37,7 +43,7 @@ pub(super) async fn drive_intents(service: &RootService, replica: &Replica<RootM
     // Another leader may have finished the intents of an earlier term.
     service.queued_intents.lock().clear();
     let mut applied_index = replica.watch_applied_index();
-    let mut running_files = BTreeSet::new();
+    let (mut running_files, mut postponed_files) = (BTreeSet::new(), PostponedFiles::new());
     let mut attempts = FuturesUnordered::new();
     let mut waiter_count = service.intent_waiter_count.subscribe();
     // `batch_time` is present while an intent may be due.
@@ -53,29 +59,35 @@ pub(super) async fn drive_intents(service: &RootService, replica: &Replica<RootM
             || batch_time.is_some_and(|time| time <= Instant::now())
             || has_backlog(&replica.read_state());
         let intents = match is_due {
-            true => select_intents(&replica.read_state(), &mut running_files),
+            true => select_intents(&replica.read_state(), &mut running_files, &mut postponed_files),
             false => Vec::new(),
         };
         batch_time =
             (!is_due).then(|| batch_time.unwrap_or_else(|| Instant::now() + BATCH_INTERVAL));
         for (file, intent) in intents {
             attempts.push(async move {
-                if let Err(error) = execute_intent(service, replica, file, intent).await {
+                let result = execute_intent(service, replica, file, intent).await;
+                if let Err(error) = &result {
                     tracing::debug!(%error, ?file, "an intent will be repeated");
                     tokio::time::sleep(RETRY_DELAY).await;
                 }
-                file
+                (file, result.is_err())
             });
         }
         let mut finished_file = tokio::select! {
             biased;
-            Some(file) = attempts.next() => Some(file),
+            Some(attempt) = attempts.next() => Some(attempt),
             Ok(()) = applied_index.changed() => None,
             Ok(()) = waiter_count.changed() => None,
             Some(()) = OptionFuture::from(batch_time.map(sleep_until)) => None,
         };
-        while let Some(file) = finished_file {
+        while let Some((file, has_failed)) = finished_file {
             running_files.remove(&file);
+            let postponed = postponed_files.entry(file.group).or_default();
+            postponed.remove(&file);
+            if has_failed && postponed.len() < MAX_POSTPONED_INTENTS_PER_GROUP {
+                postponed.insert(file, Instant::now());
+            }
             service.queued_intents.lock().remove(&file);
             finished_file = attempts.next().now_or_never().flatten();
         }
@@ -124,15 +136,33 @@ impl Drop for IntentWaiter<'_> {
 fn select_intents(
     state: &RootMachine,
     running_files: &mut BTreeSet<FileKey>,
+    postponed_files: &mut PostponedFiles,
 ) -> Vec<(FileKey, Intent)> {
     let groups = state.membership.map.list_log_groups();
     groups
-        .flat_map(|group| state.namespace.list_intents(group).take(MAX_RUNNING_INTENTS_PER_GROUP))
+        .flat_map(|group| list_due_intents(state, group, postponed_files.entry(group).or_default()))
         // From feature level 5, a reconciliation keeps the files that such a deletion would destroy.
         .filter(|&(&file, intent)| intent.find_range_end(file).is_none())
         .filter(|&(&file, _)| running_files.insert(file))
         .map(|(&file, intent)| (file, intent.clone()))
         .collect()
+}
+
+/// Returns the first intents of `group` that have not failed, and those that have failed longest ago.
+fn list_due_intents<'a>(
+    state: &'a RootMachine,
+    group: GroupId,
+    postponed: &mut BTreeMap<FileKey, Instant>,
+) -> Vec<(&'a FileKey, &'a Intent)> {
+    postponed.retain(|&file, _| state.namespace.has_intent(file));
+    let intents = state.namespace.list_intents(group);
+    let (mut repeated, mut due): (Vec<_>, Vec<_>) = intents
+        .take(postponed.len() + MAX_RUNNING_INTENTS_PER_GROUP)
+        .partition(|(file, _)| postponed.contains_key(file));
+    due.truncate(MAX_RUNNING_INTENTS_PER_GROUP);
+    repeated.sort_by_cached_key(|(file, _)| postponed[file]);
+    due.extend(repeated.into_iter().take(MAX_RUNNING_INTENTS_PER_GROUP));
+    due
 }
 
 async fn execute_intent(

@@ -106,7 +106,7 @@ pub struct RootService {
     version_hints: version_hints::VersionHints,
     storage_batches: storage_batches::StorageBatches,
     tag_leader: tag_leader::TagLeader,
-    quota_leader: tokio::sync::Mutex<quotas::QuotaLeader>,
+    quota_leader: quotas::QuotaLeader,
     /// With the term to which they belong.
     cache_leases: Mutex<Option<(u64, cache_leases::CacheLeases)>>,
     chunk_index: Arc<tokio::sync::Mutex<piecelog_namespace::ChunkIndex>>,
@@ -200,7 +200,7 @@ impl RootService {
                 intents::drive_intents(service, replica),
                 service.expire_trash(replica, term),
                 service.drive_tree_removals(replica),
-                service.assign_accounts(replica),
+                service.lead_quotas(replica, term),
                 service.drive_reconciliations(replica, term),
                 intents::expire_spare_files(&service.context, replica),
                 service.record_renames(replica),

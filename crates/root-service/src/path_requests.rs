@@ -42,6 +42,8 @@ impl RootService {
                     NamespaceChange::CreateFile { .. } | NamespaceChange::SetAttributes { .. }
                 );
             request.options.caller = peer.get_caller().filter(|_| !is_anonymous).cloned();
+            request.options.protects_directory_settings =
+                peer.client.as_ref().is_some_and(|client| !client.is_admin) && !is_anonymous;
             request.options.has_tagged_source =
                 service.has_tagged_source(&request.change, &peer).await?;
             service.set_clone_attributes(&mut request).await?;
@@ -220,6 +222,7 @@ impl RootService {
         if let Some(hold) = request.options.creation_hold {
             self.holder_timers.set_idle_time(hold.holder, Duration::ZERO);
         }
+        let quota_guard = self.check_new_quota(&request.change).await?;
         let mut recorded = RecordedRevisions::new();
         let applied = loop {
             let guard = self.confirm_leases(&request, &leases).await?;
@@ -258,6 +261,7 @@ impl RootService {
                 }
             }
         };
+        drop(quota_guard);
         if let Some(file) = applied.unlinked_file {
             // The file must refuse the writes of open handles. For the author of a cache, it counts as held.
             let decision = self.wait_until(|namespace| match namespace.find_intent(file) {
@@ -274,9 +278,7 @@ impl RootService {
             deletions.await.map_err(describe_interruption)?;
         }
         if let NamespaceChange::SetQuota { .. } = request.change {
-            let assignment =
-                self.wait_until(|namespace| !namespace.tree.is_unassigned(applied.inode.id));
-            assignment.await.map_err(describe_interruption)?;
+            self.wait_for_accounts(applied.inode.id).await.map_err(describe_interruption)?;
         }
         Ok(applied.inode)
     }

@@ -1,53 +1,59 @@
 //! Grants the allowances of the log groups, and assigns files to their accounts, on the root leader.
 //!
-//! Invariant: no grant takes the used bytes and the allowances below a quota, over all log groups, past
-//! its limit. Each grant follows a round that reads all groups and voids every delayed grant, so the
-//! root group stores no allowance.
+//! The [ledger](ledger) decides. This module runs it, and waits for what the namespace is about to free.
 
-use std::collections::BTreeMap;
+mod ledger;
+#[cfg(test)]
+mod model_tests;
+
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::try_join_all;
-use piecelog_namespace::{DirectoryTree, NamespaceCommand};
+use futures::future::{join_all, try_join_all};
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+use parking_lot::Mutex;
+use piecelog_namespace::{Namespace, NamespaceCommand};
+use piecelog_proto::namespace::NamespaceChange;
 use piecelog_proto::quota::{
-    Account, ByteLimit, ListAccounts, ListQuotas, MAX_ASSIGNMENT_COUNT, QuotaRound, QuotaStatus,
+    ByteLimit, ListAccounts, ListQuotas, MAX_ASSIGNMENT_COUNT, QuotaRound, QuotaStatus,
     RequestAllowance, UpdateAccounts,
 };
 use piecelog_proto::{GroupId, InodeId, RpcError};
 use piecelog_raft::Replica;
 use piecelog_rpc::{Peer, Router};
-use tokio::sync::MutexGuard;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::sync::{MutexGuard, mpsc, oneshot};
+use tokio::time::{sleep, timeout};
 
+use self::ledger::{Ledger, Measurement, Outcome, Task};
 use super::machine::RootCommand;
 use super::{RootMachine, RootService, restricted_queries};
 
-/// A grant adds one of this many parts of the remaining room to the demand.
-const GRANT_DIVISOR: u64 = 4;
-/// The demanded part of a grant is not taken back for this long, in which the clients repeat their commits.
-const RESERVATION_DURATION: Duration = Duration::from_secs(2);
-/// How long a refusal waits for the deletion of files that have been removed.
-const DELETION_TIMEOUT: Duration = Duration::from_millis(500);
+/// A mount reports that it has closed a file within half of this time.
+const HOLD_RELEASE_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_ASSIGNED_INODE_COUNT: usize = 4096;
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 
-type Accounts = BTreeMap<(GroupId, InodeId), Account>;
+type TaskWaiter = oneshot::Sender<Result<Outcome, RpcError>>;
 
 #[derive(Default)]
 pub(super) struct QuotaLeader {
-    last_sequence: u64,
-    /// For each recent grant, its time and the part that exceeded the demand.
-    reservations: BTreeMap<(GroupId, InodeId), (Instant, u64)>,
+    /// The queue of the ledger of the last term in which this node has led.
+    tasks: Mutex<Option<mpsc::UnboundedSender<(TaskWaiter, Task)>>>,
+    /// Held from the check of a new quota until it is applied.
+    creation_lock: tokio::sync::Mutex<()>,
 }
 
-/// The exclusive right to change allowances, with the latest state of the root group at its start.
-struct QuotaSession<'a> {
-    service: &'a RootService,
-    leader: MutexGuard<'a, QuotaLeader>,
-    round: QuotaRound,
-    tree: DirectoryTree,
-    groups: Vec<GroupId>,
+impl QuotaLeader {
+    /// The task runs even if the future is dropped.
+    fn start_task(&self, task: Task) -> impl Future<Output = Result<Outcome, RpcError>> + use<> {
+        let (waiter, result) = oneshot::channel();
+        if let Some(tasks) = &*self.tasks.lock() {
+            let _ = tasks.send((waiter, task));
+        }
+        result.map(|result| result.unwrap_or(Err(RpcError::NotLeader { leader: None })))
+    }
 }
 
 impl RootService {
@@ -88,202 +94,181 @@ impl RootService {
         self: Arc<Self>,
         request: RequestAllowance,
     ) -> Result<Option<ByteLimit>, RpcError> {
-        // The removals of a mount are acknowledged before their files are deleted.
-        let removed_files = self.read_namespace(|namespace| namespace.list_departing_files())?;
-        let limit = self.begin_quota_session().await?.grant_allowance(request).await?;
-        if removed_files.is_empty()
-            || limit.as_ref().is_none_or(|limit| request.max_bytes <= limit.free_bytes)
-        {
-            return Ok(limit);
-        }
-        let deletion = self
-            .wait_until(|namespace| !removed_files.iter().any(|&file| namespace.has_intent(file)));
-        let _ = timeout(DELETION_TIMEOUT, deletion).await;
-        self.begin_quota_session().await?.grant_allowance(request).await
-    }
-
-    pub(super) async fn assign_accounts(&self, replica: &Replica<RootMachine>) {
-        let mut applied_index = replica.watch_applied_index();
-        loop {
-            let tree = {
-                let tree = &replica.read_state().namespace.tree;
-                tree.has_unassigned_inodes().then(|| tree.clone())
-            };
-            match tree {
-                Some(tree) => {
-                    if let Err(error) = self.assign_files(tree).await {
-                        tracing::debug!(%error, "the assignment of accounts will be repeated");
-                        sleep(RETRY_DELAY).await;
-                    }
-                }
-                None if applied_index.changed().await.is_err() => return,
-                None => {}
-            }
-        }
-    }
-
-    async fn assign_files(&self, tree: DirectoryTree) -> Result<(), RpcError> {
-        let plan_assignments = move || tree.plan_assignments(MAX_ASSIGNED_INODE_COUNT);
-        let (accounts, results) = self.context.environment.run_blocking(plan_assignments).await;
-        let mut pending = BTreeMap::<_, Vec<_>>::new();
-        for (file, account) in accounts {
-            pending.entry(file.group).or_default().push((file.id, account));
-        }
-        // Each page has its own session, so that grants continue in between.
-        while pending.values().any(|files| !files.is_empty()) {
-            let take_page = |group| {
-                let files = pending.entry(group).or_default();
-                let assignments = files.split_off(files.len().saturating_sub(MAX_ASSIGNMENT_COUNT));
-                Some(UpdateAccounts { assignments, ..Default::default() })
-            };
-            self.begin_quota_session().await?.run_round(take_page).await?;
-        }
-        // The allowances were granted for other limits or usage.
-        let mut session = self.begin_quota_session().await?;
-        let accounts = session.read_accounts().await?;
-        session.reduce_allowances(accounts.keys().map(|&key| (key, 0)).collect()).await?;
-        drop(session);
-        let command = NamespaceCommand::FinishAssignments(results);
-        self.execute_command(RootCommand::Namespace(command)).await.map(drop)
-    }
-
-    async fn begin_quota_session(&self) -> Result<QuotaSession<'_>, RpcError> {
-        let leader = self.quota_leader.lock().await;
-        let term = self.get_leading_replica()?.get_leadership().term;
-        let read_state =
-            |state: &RootMachine| (state.namespace.tree.clone(), state.membership.map.clone());
-        let (tree, map) = self.query_latest(read_state).await?;
-        // The term identifies the leader, so it must be one in which this node has led.
-        if self.get_leading_replica()?.get_leadership().term != term {
-            return Err(RpcError::NotLeader { leader: None });
-        }
-        let round = QuotaRound { recovery_count: map.epoch.recovery_count, term, sequence: 0 };
-        Ok(QuotaSession {
-            service: self,
-            leader,
-            round,
-            tree,
-            groups: map.list_log_groups().collect(),
-        })
-    }
-}
-
-impl QuotaSession<'_> {
-    async fn grant_allowance(
-        mut self,
-        request: RequestAllowance,
-    ) -> Result<Option<ByteLimit>, RpcError> {
-        let key = (request.group, request.account);
-        let mut accounts = self.read_accounts().await?;
-        let used_bytes = |_: &_, account: &Account| account.used_bytes;
-        let limit = self.find_limit(request.account, &accounts, used_bytes).map(|(_, limit)| limit);
-        let free_bytes = limit.as_ref().map_or(u64::MAX, |limit| limit.free_bytes);
-        if free_bytes < request.min_bytes {
-            return Ok(limit);
-        }
-        let demand = request.total_bytes.min(free_bytes);
-        let promised_bytes = |other: &_, account: &Account| {
-            account.used_bytes + if *other == key { 0 } else { account.allowance_bytes.into() }
+        let (group, account) = (request.group, request.account);
+        self.get_leading_replica()?;
+        self.query_latest(|_| ()).await?;
+        let Outcome::Insufficient(mut groups) =
+            self.quota_leader.start_task(Task::Grant(request)).await?
+        else {
+            return Ok(None);
         };
-        let mut reduced_quotas = Vec::new();
-        let room = loop {
-            match self.find_limit(request.account, &accounts, promised_bytes) {
-                Some((quota, limit))
-                    if limit.free_bytes < demand && !reduced_quotas.contains(&quota) =>
-                {
-                    reduced_quotas.push(quota);
-                    accounts =
-                        self.reduce_allowances(self.plan_reductions(quota, &accounts)).await?;
-                }
-                limit => break limit.map_or(u64::MAX, |(_, limit)| limit.free_bytes),
-            }
-        };
-        if room >= request.min_bytes {
-            let surplus = room.saturating_sub(demand) / GRANT_DIVISOR;
-            let allowance = accounts.get(&key).map_or(0, |account| account.allowance_bytes);
-            let increase = (demand.min(room) + surplus).saturating_sub(allowance);
-            let grant = Some((request.account, increase));
-            self.leader.reservations.retain(|_, (time, _)| time.elapsed() < RESERVATION_DURATION);
-            self.leader.reservations.insert(key, (Instant::now(), surplus));
-            let build_grant = |group| {
-                (group == request.group).then(|| UpdateAccounts { grant, ..Default::default() })
-            };
-            self.run_round(build_grant).await?;
+        // The file that grows may itself be about to leave the account.
+        groups.insert(group);
+        if self.wait_for_removed_files(account, &groups).await.is_err() {
+            return Ok(None);
         }
-        Ok(limit)
+        let Outcome::Measured(Measurement { quota, max_bytes, free_bytes, account_bytes }) =
+            self.quota_leader.start_task(Task::Measure { group, account }).await?
+        else {
+            return Ok(None);
+        };
+        let path = self.read_namespace(|namespace| namespace.tree.describe_path(quota))?;
+        Ok(Some(ByteLimit { path, max_bytes, free_bytes, account_bytes: Some(account_bytes) }))
     }
 
-    /// Returns the quota above `account` that has the least room, if each account takes `count_bytes`.
-    fn find_limit(
+    /// Waits until `groups` no longer count the files that are removed and closed. The removals of a
+    /// mount are acknowledged before their files are deleted, and it keeps the hold of a closed file.
+    async fn wait_for_removed_files(
         &self,
         account: InodeId,
-        accounts: &Accounts,
-        count_bytes: impl Fn(&(GroupId, InodeId), &Account) -> u128,
-    ) -> Option<(InodeId, ByteLimit)> {
-        let byte_counts = accounts.iter().map(|(key, account)| (key.1, count_bytes(key, account)));
-        let sums = self.tree.sum_by_quota(byte_counts);
-        let limits = self.tree.iter_quotas(account).filter_map(|(quota, limits)| {
-            let (max_bytes, sum) = (limits.max_bytes?, sums.get(&quota).copied().unwrap_or(0));
-            let free_bytes = max_bytes.saturating_sub(sum.try_into().unwrap_or(u64::MAX));
-            Some((quota, ByteLimit { path: self.tree.describe_path(quota), max_bytes, free_bytes }))
-        });
-        limits.min_by_key(|(_, limit)| limit.free_bytes)
+        groups: &BTreeSet<GroupId>,
+    ) -> Result<(), RpcError> {
+        let files = self.read_namespace(Namespace::clone)?.list_removed_files(account, groups);
+        let are_deleted =
+            |namespace: &Namespace| !files.iter().any(|&file| namespace.is_departing(file));
+        self.wait_until(are_deleted).await?;
+        let release =
+            self.wait_until(|namespace| !files.iter().any(|&file| namespace.may_depart(file)));
+        let _ = timeout(HOLD_RELEASE_TIMEOUT, release).await;
+        self.wait_until(are_deleted).await
     }
 
-    /// Leaves each account below `quota` only the unused demand of a recent grant.
-    fn plan_reductions(
+    /// Fails if `change` sets a quota that could not count one of its files. The caller keeps the guard
+    /// until `change` is applied.
+    pub(super) async fn check_new_quota(
         &self,
-        quota: InodeId,
-        accounts: &Accounts,
-    ) -> Vec<((GroupId, InodeId), u64)> {
-        let is_below = |account| self.tree.iter_quotas(account).any(|(other, _)| other == quota);
-        let accounts = accounts.iter().filter(|(key, _)| is_below(key.1));
-        Vec::from_iter(accounts.map(|(&key, account)| match self.leader.reservations.get(&key) {
-            Some(&(time, surplus)) if time.elapsed() < RESERVATION_DURATION => {
-                (key, account.allowance_bytes.saturating_sub(surplus))
-            }
-            _ => (key, 0),
-        }))
-    }
-
-    async fn reduce_allowances(
-        &mut self,
-        reductions: Vec<((GroupId, InodeId), u64)>,
-    ) -> Result<Accounts, RpcError> {
-        for (key, _) in &reductions {
-            self.leader.reservations.entry(*key).and_modify(|(_, surplus)| *surplus = 0);
-        }
-        let build_reduction = |group| {
-            let own = reductions.iter().filter(|(key, _)| key.0 == group);
-            let reductions = own.map(|&((_, account), max_bytes)| (account, max_bytes)).collect();
-            Some(UpdateAccounts { reductions, ..Default::default() })
+        change: &NamespaceChange,
+    ) -> Result<Option<MutexGuard<'_, ()>>, RpcError> {
+        let NamespaceChange::SetQuota { location, limits: Some(_), .. } = change else {
+            return Ok(None);
         };
-        self.run_round(build_reduction).await
+        self.get_leading_replica()?;
+        let guard = self.quota_leader.creation_lock.lock().await;
+        let tree = self.query_latest(|state| state.namespace.tree.clone()).await?;
+        let location = location.clone();
+        self.context.environment.run_blocking(move || tree.check_new_quota(&location)).await?;
+        Ok(Some(guard))
     }
 
-    async fn read_accounts(&mut self) -> Result<Accounts, RpcError> {
-        self.run_round(|_| Some(UpdateAccounts::default())).await
+    /// Waits until every file below `directory` is charged to its account and limited by its quotas.
+    pub(super) async fn wait_for_accounts(&self, directory: InodeId) -> Result<(), RpcError> {
+        let files = self.read_namespace(|namespace| namespace.list_arriving_files(directory))?;
+        self.wait_until(|namespace| {
+            !files.iter().any(|&file| namespace.is_arriving(file))
+                && !namespace.tree.has_unassigned_inodes_in(directory)
+        })
+        .await
     }
 
-    /// Sends each log group its update, if it has one, and returns the accounts of those groups.
-    async fn run_round(
-        &mut self,
-        mut build_update: impl FnMut(GroupId) -> Option<UpdateAccounts>,
-    ) -> Result<Accounts, RpcError> {
-        self.leader.last_sequence += 1;
-        let round = QuotaRound { sequence: self.leader.last_sequence, ..self.round };
-        let context = &self.service.context;
-        let calls = Vec::from_iter(self.groups.iter().filter_map(|&group| {
-            let request = UpdateAccounts { group, round, ..build_update(group)? };
-            Some(async move {
-                let accounts = context.call_group(group, &request).await;
-                let accounts = accounts.map_err(|error| describe_failure(group, &error))?;
-                Ok::<_, RpcError>(
-                    accounts.into_iter().map(move |(id, account)| ((group, id), account)),
-                )
-            })
-        }));
-        Ok(try_join_all(calls).await?.into_iter().flatten().collect())
+    /// Must follow a change of the accounts of `group` that the ledger has not made.
+    pub(super) fn reload_accounts(&self, group: GroupId) {
+        drop(self.quota_leader.start_task(Task::Invalidate(group)));
+        if let Ok(true) = self.read_namespace(|namespace| namespace.tree.has_quotas()) {
+            drop(self.quota_leader.start_task(Task::EnforceLimits));
+        }
+    }
+
+    pub(super) async fn lead_quotas(self: &Arc<Self>, replica: &Replica<RootMachine>, term: u64) {
+        let (sender, tasks) = mpsc::unbounded_channel();
+        *self.quota_leader.tasks.lock() = Some(sender);
+        let _ledger =
+            self.context.environment.spawn(self.clone().run_ledger(replica.clone(), term, tasks));
+        // A log group that fails after this read delays only the grants that need its allowances.
+        if let Ok(true) = self.query_latest(|state| state.namespace.tree.has_quotas()).await {
+            drop(self.quota_leader.start_task(Task::EnforceLimits));
+        }
+        self.assign_accounts(replica, term).await;
+    }
+
+    async fn run_ledger(
+        self: Arc<Self>,
+        replica: Replica<RootMachine>,
+        term: u64,
+        mut tasks: mpsc::UnboundedReceiver<(TaskWaiter, Task)>,
+    ) {
+        let (mut ledger, mut updates, mut sequence) = (Ledger::new(), FuturesUnordered::new(), 0);
+        let context = &self.context;
+        loop {
+            tokio::select! {
+                biased;
+                Some((group, response)) = updates.next() => ledger.finish_update(group, response),
+                Some((waiter, task)) = tasks.recv() => ledger.add_task(waiter, task),
+                else => return,
+            }
+            while let Some(Some((group, response))) = updates.next().now_or_never() {
+                ledger.finish_update(group, response);
+            }
+            while let Ok((waiter, task)) = tasks.try_recv() {
+                ledger.add_task(waiter, task);
+            }
+            let (tree, map) = {
+                let state = replica.read_state();
+                (state.namespace.tree.clone(), state.membership.map.clone())
+            };
+            let list_limits = |account| {
+                let quotas = tree.iter_quotas(account);
+                quotas.filter_map(|(quota, limits)| Some((quota, limits.max_bytes?))).collect()
+            };
+            let can_batch_grants = map.has_format_version(5);
+            for (waiter, result) in
+                ledger.advance_tasks(map.list_log_groups(), list_limits, can_batch_grants)
+            {
+                let _ = waiter.send(result);
+            }
+            for update in ledger.start_updates(can_batch_grants) {
+                sequence += 1;
+                let round = QuotaRound { recovery_count: map.epoch.recovery_count, term, sequence };
+                let (group, update) = (update.group, UpdateAccounts { round, ..update });
+                updates.push(async move {
+                    let response = context.call_group(group, &update).await;
+                    (group, response.map_err(|error| describe_failure(group, &error)))
+                });
+            }
+        }
+    }
+
+    async fn assign_accounts(&self, replica: &Replica<RootMachine>, term: u64) {
+        let mut applied_index = replica.watch_applied_index();
+        loop {
+            if !replica.read_state().namespace.tree.has_unassigned_inodes() {
+                if applied_index.changed().await.is_err() {
+                    return;
+                }
+            } else if let Err(error) = self.assign_files(replica, term).await {
+                tracing::debug!(%error, "the assignment of accounts will be repeated");
+                sleep(RETRY_DELAY).await;
+            }
+        }
+    }
+
+    async fn assign_files(
+        &self,
+        replica: &Replica<RootMachine>,
+        term: u64,
+    ) -> Result<(), RpcError> {
+        let namespace = self.query_latest(|state| state.namespace.clone()).await?;
+        let plan_assignments = move || namespace.plan_assignments(MAX_ASSIGNED_INODE_COUNT);
+        let (accounts, results) = self.context.environment.run_blocking(plan_assignments).await;
+        let mut by_group = BTreeMap::<_, Vec<_>>::new();
+        for (file, account) in accounts {
+            by_group.entry(file.group).or_default().push((file.id, account));
+        }
+        let assignments = by_group.into_iter().map(|(group, assignments)| async move {
+            for page in assignments.chunks(MAX_ASSIGNMENT_COUNT) {
+                let task = Task::Assign { group, assignments: page.into() };
+                self.quota_leader.start_task(task).await?;
+            }
+            Ok(())
+        });
+        // No page may still be queued when the next plan begins.
+        join_all(Vec::from_iter(assignments))
+            .await
+            .into_iter()
+            .collect::<Result<(), RpcError>>()?;
+        // The allowances were granted for other limits or usage.
+        self.quota_leader.start_task(Task::EnforceLimits).await?;
+        let command = RootCommand::Namespace(NamespaceCommand::FinishAssignments(results));
+        replica.execute_in_term(term, command).await?.map(drop)
     }
 }
 

@@ -56,6 +56,7 @@ impl RootService {
         let next_start = ranges.get(MAX_RUNNING_DELETION_COUNT).map(|files| *files.start());
         ranges.truncate(MAX_RUNNING_DELETION_COUNT);
         let result = self.repeat_lost_requests(group, &ranges).await;
+        self.reload_accounts(group);
         result.map_err(|error| RpcError::Interrupted(format!("log group {group}: {error}")))?;
         Ok(next_start)
     }
@@ -158,7 +159,9 @@ impl Attempt<'_> {
         self.run_step(ReconciliationStep::PermitDeletions).await?;
         let ranges = self.query_copy(&namespace, move |copy| copy.list_deleted_files(group)).await;
         service.repeat_lost_requests(group, &ranges).await?;
-        self.run_step(ReconciliationStep::Finish).await?;
+        let result = self.run_step(ReconciliationStep::Finish).await;
+        service.reload_accounts(group);
+        result?;
         tracing::info!(%group, "reconciled a log group with the namespace");
         self.execute_command(ReconciliationCommand::Finish(group)).await
     }

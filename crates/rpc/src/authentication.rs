@@ -47,7 +47,8 @@ impl Grant {
             scope: claims.get_scope().cloned(),
         });
         let (capability_key, connection_time) = (self.capability_key, Some(Instant::now()));
-        Some(ClientIdentity { caller, capability_key, checks_modes, connection_time })
+        let is_admin = claims.role >= Role::Admin;
+        Some(ClientIdentity { caller, capability_key, checks_modes, is_admin, connection_time })
     }
 
     /// Returns `None` once the grant is revoked.
@@ -80,6 +81,9 @@ pub struct ClientIdentity {
     pub capability_key: CapabilityKey,
     /// See [`crate::PoolOptions::checks_modes`].
     pub checks_modes: bool,
+    /// A relay of format 4 omits it.
+    #[serde(default)]
+    pub is_admin: bool,
     /// `None` for a relayed request.
     #[serde(skip)]
     pub connection_time: Option<Instant>,

@@ -115,7 +115,7 @@ impl ClusterRouter {
                     continue;
                 }
             }
-            if error == RpcError::NoAllowance {
+            if error.is_missing_allowance() {
                 let elapsed = first_shortage_time.get_or_insert_with(Instant::now).elapsed();
                 let retry_time = Instant::now() + compute_backoff(elapsed);
                 Box::pin(tokio::time::sleep_until(retry_time.min(deadline))).await;
@@ -241,8 +241,8 @@ impl<R: Request> GroupCall<'_, R> {
                     | RpcError::LeaseEnded
                     | RpcError::ResultExpired
                     | RpcError::Delegated { .. }
-                    | RpcError::NoAllowance
-            ) {
+            ) || error.is_missing_allowance()
+            {
                 self.record_final_answer(&route);
                 return Err(error);
             }

@@ -13,7 +13,7 @@ use rand::{Rng, SeedableRng};
 pub struct Random(Arc<Mutex<SmallRng>>);
 
 impl Random {
-    pub(crate) fn new(seed: u64) -> Self {
+    pub fn new(seed: u64) -> Self {
         Self(Arc::new(Mutex::new(SmallRng::seed_from_u64(seed))))
     }
 

@@ -9,6 +9,7 @@ mod disks;
 mod five_voters;
 mod former_members;
 mod log_growth;
+mod quotas;
 pub(crate) mod recovery;
 mod replica_histories;
 mod sealing;
@@ -110,6 +111,9 @@ pub enum Episode {
     /// Under transient faults, the groups grow to five voters. Another episode follows. Then two voters
     /// fail or lose their disks, while writes and reads must succeed. At last the groups shrink again.
     FiveVoters,
+    /// Writers fill nested quotas under transient faults. No limit may be exceeded, and no change that
+    /// fits may be refused. It is never chosen at random.
+    Quotas,
     /// One site, with its clients, loses power, is paused or is cut off. Writes must resume within 2 s,
     /// and no group may move. The site returns with its disks or with empty ones. Like the following
     /// five, this episode has a cluster with sites, and is never chosen at random.
@@ -166,6 +170,7 @@ impl Episode {
             Self::Sealing => script.seal_cold_files().await?,
             Self::SlowRebuild => script.rebuild_slowly().await?,
             Self::FiveVoters => script.run_with_five_voters().await?,
+            Self::Quotas => script.fill_quotas().await?,
             Self::SiteLoss => script.lose_site().await?,
             Self::LaggingSite => script.lose_site_beside_lagging_one().await?,
             Self::AlternatingSites => script.lose_sites_in_turn().await?,

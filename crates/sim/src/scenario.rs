@@ -120,7 +120,9 @@ async fn run_workload(
 ) -> Result<()> {
     let (random, clients) = (cluster.random(), &cluster.clients);
     let mut random_episodes = Episode::value_variants().to_vec();
-    random_episodes.retain(|&episode| episode != Episode::Recovery && !episode.has_sites());
+    random_episodes.retain(|episode| {
+        !matches!(episode, Episode::Recovery | Episode::Quotas) && !episode.has_sites()
+    });
     clients.start_processes();
     for _ in 0..EPISODE_COUNT {
         let episode = episode.unwrap_or_else(|| {

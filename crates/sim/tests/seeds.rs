@@ -76,6 +76,7 @@ define_tests! {
     a_former_member_revives_no_group: Some(Episode::FormerMemberReturns), 4;
     a_voter_without_snapshots_rejoins_beside_a_restored_one: Some(Episode::LostSnapshots), 8;
     sealing_changes_no_version_diff_or_condition: Some(Episode::Sealing), 8;
+    a_quota_refuses_exactly_what_exceeds_it: Some(Episode::Quotas), 12;
     the_loss_of_a_site_stops_writes_for_less_than_two_seconds: Some(Episode::SiteLoss), 6;
     a_lagging_site_has_every_acknowledged_write: Some(Episode::LaggingSite), 6;
     the_only_complete_site_is_never_excluded: Some(Episode::AlternatingSites), 4;

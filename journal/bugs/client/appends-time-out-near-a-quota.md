@@ -5,7 +5,7 @@
 Near a limit, each append needs its own grant, and the root leader reserves that for 2 s. Three causes kept requests from using it:
 
 1. The refusal was a plain `Refused`, which a client takes for an outage. Its attempts then rotate through the members and pass the `RetryGate`, so a request reached the leader after its
-   grant had gone to another log group. The refusal is now `NoAllowance`, and the client repeats the request at the leader within 1 s. The cost is that each such call keeps its own attempts while the root group is down.
+   grant had gone to another log group. The client now recognizes this refusal, and repeats the request at the leader within 1 s. The cost is that each such call keeps its own attempts while the root group is down.
 2. Each attempt counted as a demand of its own, so one request reserved all remaining room.
 3. A log leader abandoned `RequestAllowance` after 3 s, although the root leader serves one at a time. It now waits for 30 s.
 
@@ -22,5 +22,5 @@ The slowest append of that test, in simulated time, with six writers per quota:
 | 10 ms | 16 | Still a timeout |
 | 50 ms | 4 | Still a timeout |
 
-The wait thus grows with the number of quotas that are nearly full, because all of them share one sequence of rounds. That remains a known issue.
-On real processes, it recurred while halls failed on an overloaded machine, where the median write took 0.2 s. One round could serve all waiting requests; that is not built.
+The wait thus grows with the number of quotas that are nearly full, because all of them share one sequence of rounds. The [ledger](../quotas/serial-grants.md) has since removed that.
+On real processes, it recurred while halls failed on an overloaded machine, where the median write took 0.2 s.

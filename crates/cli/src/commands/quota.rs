@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use clap::Subcommand;
-use piecelog_client::{Client, Location, QuotaLimits, QuotaStatus};
+use piecelog_client::{Client, QuotaLimits, QuotaStatus};
 use serde_json::{Value, json};
 
 use crate::arguments::{GlobalOptions, parse_size};
@@ -40,13 +40,9 @@ impl QuotaCommand {
     pub async fn run(self, client: &Client, options: &GlobalOptions) -> Result<()> {
         match self {
             Self::Set { directory, bytes, files } => {
-                let id = client.lookup_entry(&directory, false).await?.id;
-                let quotas = client.list_enclosing_quotas(Location::from(id)).await?;
-                let old =
-                    quotas.iter().find(|quota| quota.directory == id).map(|quota| quota.limits);
-                let old = old.unwrap_or_default();
-                let (max_bytes, max_files) = (bytes.or(old.max_bytes), files.or(old.max_files));
-                client.set_quota(&directory, QuotaLimits { max_bytes, max_files }).await?;
+                let changes = QuotaLimits { max_bytes: bytes, max_files: files };
+                let QuotaLimits { max_bytes, max_files } =
+                    client.update_quota(&directory, changes).await?;
                 let report =
                     json!({ "path": directory, "max_bytes": max_bytes, "max_files": max_files });
                 options.print_change(&report, "");

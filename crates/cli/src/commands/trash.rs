@@ -91,14 +91,11 @@ impl PolicyCommand {
         if self.inherit {
             client.set_trash_policy(&self.directory, None).await?;
         }
-        let mut policy = client.get_trash_policy(&self.directory).await?;
-        if self.retention.is_some() || self.all_files || self.tagged_files {
-            policy = TrashPolicy {
-                retention: self.retention.unwrap_or(policy.retention),
-                all_files: (policy.all_files || self.all_files) && !self.tagged_files,
-            };
-            client.set_trash_policy(&self.directory, Some(policy)).await?;
-        }
+        let all_files = (self.all_files || self.tagged_files).then_some(!self.tagged_files);
+        let policy = match (self.retention, all_files) {
+            (None, None) => client.get_trash_policy(&self.directory).await?,
+            _ => client.update_trash_policy(&self.directory, self.retention, all_files).await?,
+        };
         let TrashPolicy { retention, all_files } = policy;
         let report =
             json!({ "retention_seconds": retention.as_secs_f64(), "all_files": all_files });

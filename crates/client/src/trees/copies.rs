@@ -9,7 +9,7 @@ use piecelog_proto::namespace::{
     AttributeChanges, ChangeOptions, EntryKind, ExtendedAttributeChange, Inode, Location,
     NamespaceChange,
 };
-use piecelog_proto::{Result, format_error};
+use piecelog_proto::{ErrorKind, Result, format_error};
 
 use super::MAX_CONCURRENT_REQUESTS;
 use super::live_tree::{Entries, ignore_absence};
@@ -40,8 +40,14 @@ impl TaggedTree {
     pub async fn restore(&self, fence: bool) -> Result<()> {
         let top = self.locate_live_top()?;
         let live = self.client.walk_live_tree(&top).await?;
-        let copy = TreeCopy::new(self, top, live).await?;
-        copy.describe_failure(copy.apply_changes(fence).await)
+        let mut copy = TreeCopy::new(self, top, live).await?;
+        let result = match copy.apply_changes(fence).await {
+            Err(error) if error.kind == ErrorKind::QuotaExceeded => {
+                Box::pin(copy.shrink_and_apply_changes(fence)).await
+            }
+            result => result,
+        };
+        copy.describe_failure(result)
     }
 }
 
@@ -103,6 +109,21 @@ impl<'a> TreeCopy<'a> {
             run_for_paths(&paths, |path| self.restore_directory(path)).await?;
         }
         Ok(())
+    }
+
+    /// Like [`Self::apply_changes`], but first frees everything that the tagged tree does not need, so
+    /// that the usage of a quota then only grows to that of the tagged tree.
+    async fn shrink_and_apply_changes(&mut self, fence: bool) -> Result<()> {
+        self.live = self.client.walk_live_tree(&self.top).await?;
+        let (mut kept_paths, obsolete_paths): (Vec<&str>, _) =
+            self.live.keys().map(String::as_str).partition(|path| self.is_kept(path));
+        let get_size =
+            |entries: &Entries, path: &str| entries[path].content.map(|content| content.size);
+        kept_paths.retain(|path| get_size(&self.tagged, path) <= get_size(&self.live, path));
+        run_for_paths(&kept_paths, |path| self.restore_entry(path, fence)).await?;
+        self.remove_entries(obsolete_paths).await?;
+        self.live = self.client.walk_live_tree(&self.top).await?;
+        self.apply_changes(fence).await
     }
 
     /// Returns whether the live entry at `path` is the tagged file, or an equal entry of another kind.

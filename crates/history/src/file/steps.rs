@@ -37,6 +37,10 @@ impl CommitStep {
         if let StepAction::Finish(new) = &self.action { Some(new.end) } else { None }
     }
 
+    pub(crate) fn finishes_append(&self) -> bool {
+        matches!(&self.action, StepAction::Finish(new) if new.kind == ChangeKind::Append)
+    }
+
     /// Returns the step that makes `error` the result of `commit`.
     pub(crate) fn from_failure(Commit { header, file, .. }: Commit, error: Error) -> Self {
         Self { header, file, action: StepAction::Fail(error) }

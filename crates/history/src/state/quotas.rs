@@ -2,7 +2,7 @@
 
 use piecelog_proto::log::{Change, CreateHistory, RequestHeader, VersionSelector};
 use piecelog_proto::publication::VersionAction;
-use piecelog_proto::quota::{Account, UpdateAccounts};
+use piecelog_proto::quota::{Account, ByteLimit, UpdateAccounts};
 use piecelog_proto::{Error, FileId, InodeId, Result, RpcError, format_error};
 
 use super::LogState;
@@ -16,6 +16,10 @@ pub struct Shortage {
     pub byte_count: u64,
     /// Identifies the request of a client. It settles nothing.
     pub header: Option<RequestHeader>,
+    /// The file that grows, unless the command adds it to the account.
+    pub file: Option<FileId>,
+    /// The size that the command gives `file`, unless it is an append.
+    pub target_size: Option<u64>,
 }
 
 impl LogState {
@@ -33,31 +37,56 @@ impl LogState {
     pub(super) fn check_allowance(&mut self, command: &Command) -> Result<(), RpcError> {
         let Some(shortage) = self.find_shortage(command) else { return Ok(()) };
         self.last_shortage = Some(shortage);
-        Err(RpcError::NoAllowance)
+        Err(RpcError::describe_missing_allowance())
     }
 
     #[inline]
     pub fn find_shortage(&self, command: &Command) -> Option<Shortage> {
-        let (header, (account, byte_count)) = match command {
-            Command::CreateChargedFile(request) => (None, self.find_clone_growth(request)?),
+        let (account, byte_count) = match command {
+            Command::CreateChargedFile(request) => self.find_clone_growth(request)?,
             Command::RestoreFile(request) => {
                 let (account, file) = (request.account?, self.files.get(&request.file.id)?);
                 let is_new = request.revision > file.trash_revision;
                 let is_charged = is_new && file.versions.account != Some(account);
-                (None, (account, is_charged.then(|| get_size(&file))?))
+                (account, is_charged.then(|| get_size(&file))?)
             }
             _ if self.context.accounts.by_directory.is_empty() => return None,
-            _ => self.find_commit_growth(command).map(|(header, growth)| (Some(header), growth))?,
+            _ => return self.find_commit_shortage(command),
         };
-        let has_result =
-            |header: &RequestHeader| self.find_response(header.lease.id, header.sequence).is_some();
-        if byte_count <= self.context.accounts.get_allowance(account)
-            || header.is_some_and(has_result)
-        {
-            return None;
+        let shortage =
+            Shortage { account, byte_count, header: None, file: None, target_size: None };
+        (byte_count > self.context.accounts.get_allowance(account)).then_some(shortage)
+    }
+
+    /// Returns `shortage` with the growth that its command needs now, unless it no longer lacks any.
+    pub fn refresh_shortage(&self, shortage: Shortage) -> Option<Shortage> {
+        let mut byte_count = shortage.byte_count;
+        if let Some(id) = shortage.file {
+            let file = self.get_file(id).ok()?;
+            let file = Some(file).filter(|file| file.versions.account == Some(shortage.account))?;
+            byte_count = (shortage.target_size)
+                .map_or(byte_count, |size| size.saturating_sub(get_size(&file)));
         }
-        let header = header.map(|header| RequestHeader { settled: Default::default(), ..*header });
-        Some(Shortage { account, byte_count, header })
+        let is_lacking = byte_count > self.context.accounts.get_allowance(shortage.account)
+            && !shortage.header.as_ref().is_some_and(|header| self.has_result(header));
+        is_lacking.then_some(Shortage { byte_count, ..shortage })
+    }
+
+    /// Fails if the command of `shortage` has exceeded `limit`, which was measured after `shortage`
+    /// was found. The bytes that other commits have added to its file are already in `limit`.
+    pub fn check_shortage(&self, shortage: &Shortage, limit: &ByteLimit) -> Result<()> {
+        let Some(current) = self.refresh_shortage(shortage.clone()) else { return Ok(()) };
+        let account = self.context.accounts.by_directory.get(&shortage.account);
+        let used_bytes = account.map_or(0, |account| account.used_bytes);
+        // The file may have been larger during the measurement than before and after it.
+        let freed_bytes = limit.account_bytes.map_or(0, |bytes| bytes.saturating_sub(used_bytes));
+        let byte_count =
+            current.byte_count.saturating_sub(freed_bytes.try_into().unwrap_or(u64::MAX));
+        limit.check_growth(byte_count.min(shortage.byte_count))
+    }
+
+    fn has_result(&self, header: &RequestHeader) -> bool {
+        self.find_response(header.lease.id, header.sequence).is_some()
     }
 
     fn find_clone_growth(&self, request: &CreateHistory) -> Option<(InodeId, u64)> {
@@ -69,30 +98,38 @@ impl LogState {
     }
 
     /// Returns `None` for a command that fails anyway, or makes no charged file larger.
-    fn find_commit_growth<'a>(
-        &self,
-        command: &'a Command,
-    ) -> Option<(&'a RequestHeader, (InodeId, u64))> {
-        let find_growth = |id, find_min_size: &dyn Fn(&File) -> Option<u64>| {
+    fn find_commit_shortage(&self, command: &Command) -> Option<Shortage> {
+        let find_shortage = |header: &RequestHeader,
+                             id,
+                             is_append: bool,
+                             find_size: &dyn Fn(&File) -> Option<u64>| {
             let file = self.get_file(id).ok()?;
-            let account = file.versions.account?;
-            let byte_count = find_min_size(&file)?.saturating_sub(get_size(&file));
-            (byte_count > 0).then_some((account, byte_count))
+            let (account, size) = (file.versions.account?, find_size(&file)?);
+            let byte_count = size.saturating_sub(get_size(&file));
+            if byte_count <= self.context.accounts.get_allowance(account) || self.has_result(header)
+            {
+                return None;
+            }
+            let header = Some(RequestHeader { settled: Default::default(), ..*header });
+            let target_size = (!is_append).then_some(size);
+            Some(Shortage { account, byte_count, header, file: Some(id), target_size })
         };
         match command {
             Command::Commit(commit) | Command::CommitInline(CommitInline { commit, .. }) => {
+                let is_append = matches!(commit.change, Change::Append { .. });
                 let find_size = |file: &File| find_min_size(file, &commit.change);
-                Some((&commit.header, find_growth(commit.file.id, &find_size)?))
+                find_shortage(&commit.header, commit.file.id, is_append, &find_size)
             }
             Command::CommitStep(step) => {
-                Some((&step.header, find_growth(step.file.id, &|_| step.find_end())?))
+                let is_append = step.finishes_append();
+                find_shortage(&step.header, step.file.id, is_append, &|_| step.find_end())
             }
             Command::BoundedChange { change, max_version: Some(_) }
                 if matches!(change.action, VersionAction::Restore { .. }) =>
             {
                 let find_size =
                     |file: &File| Some(file.select_version(&change.selector).ok()?.size);
-                Some((&change.header, find_growth(change.file.id, &find_size)?))
+                find_shortage(&change.header, change.file.id, false, &find_size)
             }
             _ => None,
         }
@@ -119,7 +156,7 @@ impl LogState {
     }
 
     pub(super) fn update_accounts(&mut self, request: UpdateAccounts) -> Result<()> {
-        let UpdateAccounts { round, assignments, reductions, grant, .. } = request;
+        let UpdateAccounts { round, assignments, reductions, grant, additions, .. } = request;
         let last_round = self.context.accounts.last_round;
         if round < last_round {
             return Err(format_error!(Conflict, "{round:?} precedes {last_round:?}"));
@@ -144,6 +181,9 @@ impl LogState {
             });
         }
         if let Some((directory, byte_count)) = grant {
+            accounts.update_account(directory, |account| account.allowance_bytes = byte_count);
+        }
+        for (directory, byte_count) in additions {
             accounts.update_account(directory, |account| {
                 account.allowance_bytes = account.allowance_bytes.saturating_add(byte_count);
             });

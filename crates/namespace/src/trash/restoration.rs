@@ -18,7 +18,7 @@ pub struct Restoration {
     /// The directory whose quota the file is charged to.
     pub account: Option<InodeId>,
     request_id: u128,
-    target: Location,
+    pub(crate) target: Location,
     options: ChangeOptions,
 }
 
@@ -67,6 +67,11 @@ impl Namespace {
         };
         self.intents.remove(&file);
         let context = context.with_options(&restoration.options);
+        if self.tree.is_outdated_account(&restoration.target, restoration.account, context) {
+            // Without a result, the request is applied again.
+            self.tree.advance_revision(context);
+            return self.release_file(file, context);
+        }
         let change = NamespaceChange::RestoreFile { file, target: restoration.target.clone() };
         let drafts = self.draft_audit_records(&change, &restoration.options, context.unix_ms);
         let result = (result

@@ -298,8 +298,10 @@ impl DirectoryTree {
         } else if !context.is_legacy() {
             self.former_entries.insert(id, self.build_former_entry(&entry, context.feature_level));
         }
+        let directory = entry.directory;
         let inode = self.record_event(id, InodeChange::Unlinked(entry), context);
         if inode.link_count == 0 && inode.get_file().is_none() {
+            self.record_account_removal(&inode, directory, context);
             self.discard_inode(id);
         }
         inode

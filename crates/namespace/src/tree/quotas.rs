@@ -4,7 +4,8 @@
 //! is set or removed. The directory is then *unassigned*, until the leader has told the log groups the
 //! account of each file below it, and has counted its entries.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::iter::successors;
 
 use imbl::OrdMap;
 use piecelog_proto::digest::SetDigest;
@@ -14,6 +15,7 @@ use piecelog_proto::{FileKey, InodeId, Result, format_error, require};
 use serde::{Deserialize, Serialize};
 
 use super::{ChangeContext, DirectoryTree, require_directory};
+use crate::find_file_key;
 
 const MAX_QUOTA_COUNT: usize = 4096;
 
@@ -22,6 +24,10 @@ pub(crate) struct Quotas {
     by_directory: OrdMap<InodeId, Quota>,
     /// The inodes at or below which a file may have an outdated account, with the revision of the cause.
     unassigned_inodes: OrdMap<InodeId, u64>,
+    /// The removed directories to which files may still be charged, each with the account that
+    /// enclosed it. They are unassigned. It is empty below feature level 5.
+    #[serde(default)]
+    removed_accounts: OrdMap<InodeId, InodeId>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -46,18 +52,76 @@ impl DirectoryTree {
         self.iter_quotas(id).next().map(|(directory, _)| directory)
     }
 
-    /// A file with entries in several quotas is charged to one of them.
+    /// Returns the innermost account of the entries of `file`, or of its former entry.
     pub(crate) fn find_file_account(&self, file: FileKey) -> Option<InodeId> {
-        self.iter_entries(file.id.into())
-            .filter_map(|entry| self.find_account(entry.directory))
-            .max()
+        let accounts = self.iter_parents(file.id.into()).filter_map(|id| self.find_account(id));
+        accounts.max_by_key(|&account| (self.iter_quotas(account).count(), account))
+    }
+
+    /// Iterates over the directories of the entries of the inode `id`. For a removed file, that is the
+    /// innermost directory of its former path that still exists.
+    fn iter_parents(&self, id: InodeId) -> impl Iterator<Item = InodeId> {
+        let former_parent = self.iter_former_parents(id).find(|id| self.inodes.contains_key(id));
+        self.iter_entries(id).map(|entry| entry.directory).chain(former_parent)
+    }
+
+    fn iter_former_parents(&self, id: InodeId) -> impl Iterator<Item = InodeId> {
+        let entry = self.former_entries.get(&id);
+        entry.into_iter().flat_map(|entry| &entry.parents).map(|parent| parent.id)
+    }
+
+    /// Returns whether the inode `id` is `directory`, lies below it, or was removed from there.
+    pub(crate) fn is_in_directory(&self, id: InodeId, directory: InodeId) -> bool {
+        let ancestors = self.iter_parents(id).flat_map(|id| self.iter_directories(id));
+        ancestors.chain([id]).any(|ancestor| ancestor == directory)
+    }
+
+    pub(crate) fn find_limits(&self, directory: InodeId) -> Option<QuotaLimits> {
+        Some(self.quotas.by_directory.get(&directory)?.limits)
+    }
+
+    /// Fails if a new quota at `location` would give a file names in two quotas that are not nested,
+    /// because a file has only one account. The call visits all hard links.
+    pub fn check_new_quota(&self, location: &Location) -> Result<()> {
+        let directory = self.get_inode(location).ok().filter(Inode::is_directory);
+        let directory = directory.filter(|inode| self.find_limits(inode.id).is_none());
+        let Some(Inode { id: directory, .. }) = directory.filter(|_| self.has_quotas()) else {
+            return Ok(());
+        };
+        let ancestors = BTreeSet::from_iter(self.iter_directories(directory));
+        let is_inside =
+            |entry: &&EntryKey| self.iter_directories(entry.directory).any(|id| id == directory);
+        let files = BTreeSet::from_iter(self.further_entries.iter().map(|&(id, _)| id));
+        for id in files.into_iter().filter(|&id| find_file_key(id).is_some()) {
+            let Some(inner_entry) = self.iter_entries(id).find(is_inside) else { continue };
+            for entry in self.iter_entries(id).filter(|entry| !is_inside(entry)) {
+                let account = self.find_account(entry.directory);
+                if let Some(account) = account.filter(|account| !ancestors.contains(account)) {
+                    let [inner_path, path] =
+                        [inner_entry, entry].map(|entry| self.build_path(entry));
+                    return Err(format_error!(
+                        CrossQuota,
+                        "{location} cannot have a quota, because {inner_path:?} is a hard link of \
+                         {path:?} in the quota of {:?}; replace one of them with a clone",
+                        self.describe_path(account)
+                    ));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    pub fn has_quotas(&self) -> bool {
+        !self.quotas.by_directory.is_empty()
     }
 
     /// Iterates over the quotas that limit what lies in the inode `id`, from the innermost.
     pub fn iter_quotas(&self, id: InodeId) -> impl Iterator<Item = (InodeId, QuotaLimits)> {
         let quotas = &self.quotas.by_directory;
+        let accounts = successors(Some(id), |id| self.quotas.removed_accounts.get(id).copied());
         let directories =
-            (!quotas.is_empty()).then(|| self.iter_directories(id)).into_iter().flatten();
+            (!quotas.is_empty()).then(|| self.iter_directories(accounts.last().unwrap_or(id)));
+        let directories = directories.into_iter().flatten();
         directories.filter_map(|directory| Some((directory, quotas.get(&directory)?.limits)))
     }
 
@@ -109,15 +173,24 @@ impl DirectoryTree {
         !self.quotas.unassigned_inodes.is_empty()
     }
 
-    pub fn is_unassigned(&self, id: InodeId) -> bool {
+    pub fn has_unassigned_inodes_in(&self, directory: InodeId) -> bool {
+        self.is_unassigned(directory)
+            || self.quotas.unassigned_inodes.keys().any(|&id| self.is_in_directory(id, directory))
+    }
+
+    pub(crate) fn is_unassigned(&self, id: InodeId) -> bool {
         self.quotas.unassigned_inodes.contains_key(&id)
     }
 
-    /// Visits everything at and below up to `max_count` unassigned inodes, and returns the account of
-    /// each file.
-    pub fn plan_assignments(
+    pub(crate) fn iter_unassigned_files(&self) -> impl Iterator<Item = FileKey> {
+        self.quotas.unassigned_inodes.keys().filter_map(|&id| find_file_key(id))
+    }
+
+    /// See [`crate::Namespace::plan_assignments`].
+    pub(crate) fn plan_assignments(
         &self,
         max_count: usize,
+        removed_files: impl Iterator<Item = FileKey>,
     ) -> (BTreeMap<FileKey, Option<InodeId>>, Vec<AssignmentResult>) {
         let mut accounts = BTreeMap::new();
         let mut add_file = |inode: Inode| {
@@ -134,13 +207,23 @@ impl DirectoryTree {
                 quota.map_or(0, |quota| entry_count as i64 - quota.entry_count);
             AssignmentResult { inode, revision, missing_entry_count }
         }));
+        let visited_inodes = BTreeSet::from_iter(results.iter().map(|result| result.inode));
+        for file in removed_files {
+            let id = file.id.into();
+            let ancestors = self.iter_parents(id).flat_map(|id| self.iter_directories(id));
+            let mut inodes = ancestors.chain(self.iter_former_parents(id)).chain([id]);
+            if inodes.any(|id| visited_inodes.contains(&id)) {
+                accounts.insert(file, self.find_file_account(file));
+            }
+        }
         (accounts, results)
     }
 
     pub(crate) fn finish_assignment(&mut self, result: AssignmentResult) {
-        let Quotas { by_directory, unassigned_inodes } = &mut self.quotas;
+        let Quotas { by_directory, unassigned_inodes, removed_accounts } = &mut self.quotas;
         if unassigned_inodes.get(&result.inode) == Some(&result.revision) {
             unassigned_inodes.remove(&result.inode);
+            removed_accounts.remove(&result.inode);
             if let Some(quota) = by_directory.get_mut(&result.inode) {
                 quota.entry_count += result.missing_entry_count;
             }
@@ -182,13 +265,29 @@ impl DirectoryTree {
         }
     }
 
+    /// Returns whether a file that was charged to `account` for `location` must be charged again. Its
+    /// size has not been checked against the quotas that `location` has now.
+    pub(crate) fn is_outdated_account(
+        &self,
+        location: &Location,
+        account: Option<InodeId>,
+        context: ChangeContext,
+    ) -> bool {
+        context.feature_level >= 5
+            && self.find_new_account(location).is_some_and(|current| Some(current) != account)
+    }
+
     pub(crate) fn mark_unassigned(&mut self, id: InodeId, context: ChangeContext) {
         self.quotas.unassigned_inodes.insert(id, context.revision);
     }
 
     /// Fails if `change` would exceed a limit of files, or cross the boundary of a quota. It may succeed
     /// for a change that fails for another reason.
-    pub(crate) fn check_quotas(&self, change: &NamespaceChange) -> Result<()> {
+    pub(crate) fn check_quotas(
+        &self,
+        change: &NamespaceChange,
+        context: ChangeContext,
+    ) -> Result<()> {
         match change {
             _ if self.quotas.by_directory.is_empty() => Ok(()),
             NamespaceChange::CreateFile { location, .. }
@@ -198,6 +297,11 @@ impl DirectoryTree {
             | NamespaceChange::CloneFile { target: location, .. }
             | NamespaceChange::RestoreFile { target: location, .. } => {
                 self.check_entry_limits(location, 0)
+            }
+            NamespaceChange::Link { source, .. } | NamespaceChange::Rename { source, .. }
+                if context.feature_level >= 5 && self.get_entry_inode(source).is_err() =>
+            {
+                Ok(())
             }
             NamespaceChange::Link { source, target } => {
                 self.require_same_account(source, target)?;
@@ -278,8 +382,28 @@ impl DirectoryTree {
         }
     }
 
+    /// Must precede the discarding of `inode`, which `parent` has contained. The removed files that are
+    /// open keep counting toward the enclosing quotas.
+    pub(super) fn record_account_removal(
+        &mut self,
+        inode: &Inode,
+        parent: InodeId,
+        context: ChangeContext,
+    ) {
+        if context.feature_level >= 5
+            && inode.is_directory()
+            && (self.find_limits(inode.id).is_some() || self.is_unassigned(inode.id))
+            && let Some(account) = self.find_account(parent)
+        {
+            self.quotas.removed_accounts.insert(inode.id, account);
+            self.mark_unassigned(inode.id, context);
+        }
+    }
+
     pub(super) fn discard_quota(&mut self, id: InodeId) {
-        self.quotas.unassigned_inodes.remove(&id);
+        if !self.quotas.removed_accounts.contains_key(&id) {
+            self.quotas.unassigned_inodes.remove(&id);
+        }
         self.quotas.by_directory.remove(&id);
     }
 }

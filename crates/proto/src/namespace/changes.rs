@@ -125,11 +125,21 @@ pub enum NamespaceChange {
     SetTrashPolicy {
         location: Location,
         policy: Option<TrashPolicy>,
+        /// From feature level 5, each of these replaces a field of `policy` with its current value.
+        #[serde(default)]
+        keeps_retention: bool,
+        #[serde(default)]
+        keeps_all_files: bool,
     },
     /// With `None`, it removes the quota of the directory.
     SetQuota {
         location: Location,
         limits: Option<QuotaLimits>,
+        /// From feature level 5, each of these replaces a field of `limits` with its current value.
+        #[serde(default)]
+        keeps_max_bytes: bool,
+        #[serde(default)]
+        keeps_max_files: bool,
     },
     /// Treats the held file of `inode` as replaced at `location`. Only logs of format 3 have it.
     LinkBackup {
@@ -198,6 +208,10 @@ pub struct ChangeOptions {
     /// Set by the root leader if a directory tag lets a restricted `caller` read the removed source of a clone.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_tagged_source: bool,
+    /// Set by the root leader if the caller is no admin. From feature level 5, the change then cannot
+    /// remove a directory with a quota or a trash policy.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub protects_directory_settings: bool,
     /// Holds the file that the change creates, so that no removal can precede the hold.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub creation_hold: Option<CreationHold>,

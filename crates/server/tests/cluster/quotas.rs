@@ -10,8 +10,10 @@ use piecelog_proto::quota::{QuotaRound, UpdateAccounts};
 use piecelog_proto::{ErrorKind, GroupId, Result, RpcError, Version};
 use tokio::time::{Instant, sleep};
 
-use crate::fixture::{create_spec, run_cluster, run_unstarted};
+use crate::fixture::{TestCluster, call_root, create_spec, run_cluster, run_unstarted};
 use crate::namespace::fail_root_leaders;
+use crate::restricted_tokens::connect_restricted;
+use crate::separate_log_group::build_hold;
 
 async fn set_quota(client: &Client, path: &str, max_bytes: Option<u64>, max_files: Option<u64>) {
     client.create_directory(path, true).await.unwrap();
@@ -312,7 +314,6 @@ fn no_append_times_out_while_one_client_fills_several_quotas() {
 }
 
 #[test]
-#[should_panic(expected = "right: QuotaExceeded")]
 fn no_append_times_out_while_one_client_fills_many_quotas() {
     fill_quotas(16);
 }
@@ -320,9 +321,7 @@ fn no_append_times_out_while_one_client_fills_many_quotas() {
 /// Near a limit, each append needs its own grant, which another log group can take after 2 s.
 fn fill_quotas(quota_count: usize) {
     run_cluster(3, async |cluster, client| {
-        for machine in &cluster.machines {
-            cluster.simulation.network.set_added_latency(machine.host(), Duration::from_millis(10));
-        }
+        add_latency(cluster, Duration::from_millis(10));
         let run_writer = async |path: String, length: usize| {
             let file = client.create(&path, false).await.unwrap();
             loop {
@@ -339,4 +338,276 @@ fn fill_quotas(quota_count: usize) {
         }
         join_all(writers).await;
     });
+}
+
+#[test]
+fn the_first_appends_in_many_quotas_do_not_wait_for_each_other() {
+    run_cluster(3, async |cluster, client| {
+        let create_file = async |index: usize| {
+            set_quota(client, &format!("/{index}"), Some(1 << 40), None).await;
+            client.create(&format!("/{index}/file"), false).await.unwrap()
+        };
+        let files = join_all((0..200).map(create_file)).await;
+        add_latency(cluster, Duration::from_millis(50));
+        let appends = join_all(files.iter().map(|file| file.append("x".into()))).await;
+        appends.into_iter().collect::<Result<Vec<_>>>().unwrap();
+    });
+}
+
+#[test]
+fn parallel_writers_of_one_file_fill_its_quota() {
+    run_cluster(3, async |cluster, client| {
+        for round in 0..20 {
+            let directory = format!("/{round}");
+            set_quota(client, &directory, Some(32_000), None).await;
+            let file = &client.create(&format!("{directory}/file"), false).await.unwrap();
+            let write_slab = async |rank: u64| {
+                sleep(Duration::from_micros(cluster.environment.generate_random() % 30_000)).await;
+                file.write(rank * 1000, vec![1; 1000].into()).await.unwrap();
+            };
+            join_all((0..32).map(write_slab)).await;
+            assert_exceeded(file.append("x".into()).await);
+        }
+    });
+}
+
+#[test]
+fn a_file_that_is_created_during_quota_set_is_limited_afterwards() {
+    run_cluster(3, async |cluster, client| {
+        add_latency(cluster, Duration::from_millis(5));
+        for round in 0..10 {
+            let directory = format!("/{round}");
+            client.create_directory(&directory, false).await.unwrap();
+            let has_quota = Cell::new(false);
+            let run_creator = async |index: u64| {
+                sleep(Duration::from_millis(3 * index)).await;
+                let file = client.create(&format!("{directory}/{index}"), false).await.unwrap();
+                while !has_quota.get() {
+                    sleep(Duration::from_millis(1)).await;
+                }
+                assert_exceeded(file.truncate(1).await);
+            };
+            let limit_directory = async {
+                sleep(Duration::from_millis(20)).await;
+                set_quota(client, &directory, Some(0), None).await;
+                has_quota.set(true);
+            };
+            tokio::join!(join_all((0..32).map(run_creator)), limit_directory);
+        }
+    });
+}
+
+#[test]
+fn a_removed_file_counts_exactly_while_it_is_held() {
+    run_cluster(3, async |_, client| {
+        let file = client.create("/q/inner/scratch", false).await.unwrap();
+        file.truncate(600).await.unwrap();
+        call_root(client, build_hold(1, &[&file])).await.unwrap();
+        client.remove("/q/inner/scratch").await.unwrap();
+        set_quota(client, "/q/inner", Some(1000), None).await;
+        set_quota(client, "/q", Some(800), None).await;
+        assert_eq!(get_usage(client, "/q/inner").await, (600, 0));
+        assert_exceeded(file.truncate(801).await);
+
+        // A mount reports a closed file up to 500 ms late.
+        let release_hold = async {
+            sleep(Duration::from_millis(500)).await;
+            call_root(client, build_hold(2, &[])).await.unwrap();
+        };
+        tokio::join!(create_sized_file(client, "/q/next", 800), release_hold).0.unwrap();
+    });
+}
+
+#[test]
+fn a_file_with_names_in_nested_quotas_is_limited_by_both() {
+    run_cluster(3, async |_, client| {
+        let file = client.create("/inner/file", false).await.unwrap();
+        // The outer directory has the higher ID.
+        client.create_hard_link("/inner/file", "/outer/link").await.unwrap();
+        client.rename("/inner", "/outer/inner", false).await.unwrap();
+        set_quota(client, "/outer/inner", Some(1000), None).await;
+        set_quota(client, "/outer", Some(2000), None).await;
+        assert_exceeded(file.truncate(1001).await);
+        client.remove("/outer/inner/file").await.unwrap();
+        file.truncate(2000).await.unwrap();
+        assert_exceeded(file.truncate(2001).await);
+    });
+}
+
+#[test]
+fn a_tree_restore_succeeds_if_the_tag_fits_the_quota() {
+    run_cluster(3, async |_, client| {
+        set_quota(client, "/q", Some(1000), Some(3)).await;
+        for (name, size) in [("checkpoint-1", 400), ("a", 500), ("b", 100)] {
+            create_sized_file(client, &format!("/q/{name}"), size).await.unwrap();
+        }
+        let tag = NewTag { name: "step-1".into(), ..NewTag::default() };
+        client.add_directory_tag("/q", tag).await.unwrap();
+        client.remove("/q/checkpoint-1").await.unwrap();
+        for (name, size) in [("a", 0), ("b", 500), ("checkpoint-2", 500)] {
+            let file = client.create(&format!("/q/{name}"), true).await.unwrap();
+            file.truncate(size).await.unwrap();
+        }
+        client.open_tagged_path("/q@step-1").await.unwrap().restore(true).await.unwrap();
+        assert_eq!(measure_tree(client, "/q").await, (1000, 3));
+        assert_eq!(client.stat("/q/checkpoint-1").await.unwrap().size, 400);
+        assert_eq!(client.stat("/q/a").await.unwrap().size, 500);
+    });
+}
+
+#[test]
+fn a_held_file_stays_in_the_outer_quota_when_its_own_is_removed_with_its_directory() {
+    run_cluster(3, async |_, client| {
+        set_quota(client, "/q", Some(1000), None).await;
+        set_quota(client, "/q/inner", Some(5000), None).await;
+        let file = client.create("/q/inner/scratch", false).await.unwrap();
+        file.truncate(600).await.unwrap();
+        call_root(client, build_hold(1, &[&file])).await.unwrap();
+        client.remove_tree("/q/inner").await.unwrap();
+        assert_exceeded(file.truncate(1001).await);
+        assert_eq!(get_usage(client, "/q").await, (600, 0));
+        file.truncate(1000).await.unwrap();
+    });
+}
+
+#[test]
+fn a_quota_is_refused_if_a_file_would_have_names_in_two_separate_ones() {
+    run_cluster(3, async |_, client| {
+        client.create("/small/file", false).await.unwrap();
+        client.create_hard_link("/small/file", "/large/file").await.unwrap();
+        let limits = QuotaLimits { max_bytes: Some(1000), max_files: None };
+        let (small, large) =
+            tokio::join!(client.set_quota("/small", limits), client.set_quota("/large", limits));
+        assert_eq!(small.and(large).unwrap_err().kind, ErrorKind::CrossQuota);
+        assert_eq!(client.list_quotas("/").await.unwrap().len(), 1);
+        client.remove("/large/file").await.unwrap();
+        for path in ["/small", "/large"] {
+            client.set_quota(path, limits).await.unwrap();
+        }
+    });
+}
+
+#[test]
+fn a_clone_is_checked_against_the_quota_that_a_rename_gives_its_path() {
+    run_cluster(3, async |cluster, client| {
+        let source = client.create("/source", false).await.unwrap();
+        source.truncate(2000).await.unwrap();
+        add_latency(cluster, Duration::from_millis(5));
+        for delay_ms in (0..100).step_by(5) {
+            let [old_path, path] = ["old", "new"].map(|name| format!("/{name}-{delay_ms}"));
+            set_quota(client, &old_path, Some(1000), None).await;
+            let rename_directory = async {
+                sleep(Duration::from_millis(delay_ms)).await;
+                client.rename(&old_path, &path, false).await
+            };
+            let target = format!("{path}/clone");
+            let results =
+                tokio::join!(source.clone_to(&target, VersionSelector::Latest), rename_directory);
+            match results {
+                (clone, Ok(_)) => assert_exceeded(clone.map(drop)),
+                (clone, Err(_)) => drop(clone.unwrap()),
+            }
+        }
+    });
+}
+
+#[test]
+fn only_an_admin_removes_a_directory_with_a_quota_or_a_trash_policy() {
+    run_cluster(3, async |cluster, admin| {
+        set_quota(admin, "/p/quota", Some(1000), None).await;
+        admin.create("/p/policy/file", false).await.unwrap();
+        admin.set_trash_policy("/p/policy", Some(TrashPolicy::default())).await.unwrap();
+        for paths in [&["/p"][..], &[]] {
+            let writer = connect_restricted(cluster, admin, paths, None).await;
+            writer.create_directory("/p/empty", true).await.unwrap();
+            for result in [
+                writer.remove("/p/quota").await,
+                writer.rename("/p/empty", "/p/quota", true).await.map(drop),
+                writer.remove_tree("/p/policy").await,
+                writer.remove_tree("/p").await,
+            ] {
+                assert_eq!(result.unwrap_err().kind, ErrorKind::PermissionDenied);
+            }
+        }
+        admin.stat("/p/policy/file").await.unwrap();
+        assert_eq!(admin.list_quotas("/").await.unwrap().len(), 1);
+        admin.remove_tree("/p").await.unwrap();
+    });
+}
+
+#[test]
+fn concurrent_changes_of_different_settings_both_apply() {
+    run_cluster(3, async |_, client| {
+        client.create_directory("/q", false).await.unwrap();
+        let (max_bytes, max_files, retention) = (Some(1000), Some(10), Duration::from_secs(60));
+        tokio::try_join!(
+            client.update_quota("/q", QuotaLimits { max_bytes, max_files: None }),
+            client.update_quota("/q", QuotaLimits { max_bytes: None, max_files }),
+            client.update_trash_policy("/q", Some(retention), None),
+            client.update_trash_policy("/q", None, Some(true)),
+        )
+        .unwrap();
+        let quotas = client.list_quotas("/q").await.unwrap();
+        assert_eq!(quotas[0].limits, QuotaLimits { max_bytes, max_files });
+        let policy = client.get_trash_policy("/q").await.unwrap();
+        assert_eq!(policy, TrashPolicy { retention, all_files: true });
+    });
+}
+
+#[test]
+fn an_unavailable_log_group_delays_only_the_growths_that_need_its_allowance() {
+    let mut spec = create_spec(6);
+    (spec.settings.log_group_count, spec.settings.replacement_timeout) =
+        (4, Duration::from_secs(3600));
+    run_unstarted(1, spec, async |cluster| {
+        cluster.start_nodes(0..6).await;
+        cluster.wait_until_ready().await;
+        let (client, map) = (&cluster.connect_client().await, cluster.get_map());
+        let count_hosts = |group, indexes: &[usize]| {
+            let hosts = &map.raft_groups[&group];
+            indexes.iter().filter(|&&index| hosts.contains(&cluster.get_node_id(index))).count()
+        };
+        let root_hosts = &map.raft_groups[&GroupId::ROOT];
+        let mut indexes = Vec::from_iter(
+            (0..6).filter(|&index| !root_hosts.contains(&cluster.get_node_id(index))),
+        );
+        let find_group = |indexes: &[usize], is_lost| {
+            map.list_log_groups().find(|&group| (count_hosts(group, indexes) > 1) == is_lost)
+        };
+        let (lost_group, healthy_group) = (0..3)
+            .find_map(|_| {
+                indexes.rotate_left(1);
+                find_group(&indexes[..2], true).zip(find_group(&indexes[..2], false))
+            })
+            .unwrap();
+        let create_in_group = async |directory: &str, group| loop {
+            let path = format!("{directory}/{}", cluster.environment.generate_random());
+            let file = client.create(&path, false).await.unwrap();
+            if file.key().group == group {
+                break file;
+            }
+        };
+        set_quota(client, "/q", Some(10_000), None).await;
+        create_in_group("/q", lost_group).await.truncate(1000).await.unwrap();
+        let file = create_in_group("/q", healthy_group).await;
+        let source = &create_in_group("/sources", healthy_group).await;
+        source.truncate(7000).await.unwrap();
+        indexes[..2].iter().for_each(|&index| cluster.cut_power(index));
+        sleep(Duration::from_secs(15)).await;
+
+        file.truncate(2000).await.unwrap();
+        let clone_source = async |index: usize| {
+            source.clone_to(&format!("/q/clone-{index}"), VersionSelector::Latest).await.map(drop)
+        };
+        for result in join_all((0..100).map(clone_source)).await {
+            assert_eq!(result.unwrap_err().kind, ErrorKind::OutcomeUnknown);
+        }
+        source.clone_to("/unlimited", VersionSelector::Latest).await.unwrap();
+    });
+}
+
+fn add_latency(cluster: &TestCluster, latency: Duration) {
+    for machine in &cluster.machines {
+        cluster.simulation.network.set_added_latency(machine.host(), latency);
+    }
 }

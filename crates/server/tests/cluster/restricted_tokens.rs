@@ -33,7 +33,7 @@ pub async fn create_restricted_access(
     ClusterAccess { token, ..cluster.configs.client.clone() }
 }
 
-async fn connect_restricted(
+pub async fn connect_restricted(
     cluster: &TestCluster,
     admin: &Client,
     paths: &[&str],

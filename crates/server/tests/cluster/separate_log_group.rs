@@ -48,7 +48,7 @@ pub async fn repeat_interrupted_recovery(
     piecelog_admin::recover_groups(client, &names).await.unwrap();
 }
 
-fn build_hold(revision: u64, files: &[&File]) -> HoldFiles {
+pub fn build_hold(revision: u64, files: &[&File]) -> HoldFiles {
     HoldFiles {
         holder: 1,
         revision,
