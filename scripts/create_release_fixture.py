@@ -2,13 +2,14 @@
 """Writes a small cluster with a given binary, and archives it for the test `release_fixtures`.
 
 The archive holds the configurations and data directories of nine killed nodes, and `expected.toml`
-with the SHA-256 of every version that must be readable, the tokens and the signed URLs. The same
-workload runs before and after the Raft snapshots, so both they and the write-ahead logs hold each
-kind of state. A log node and a storage node are killed early, so the replicas differ. The mount
-needs root.
+with the SHA-256 of every version that must be readable, the trash, the quotas, the tokens and the
+signed URLs. The same workload runs before and after the Raft snapshots, so both they and the
+write-ahead logs hold each kind of state. A log node and a storage node are killed early, so the
+replicas differ. The mount needs root.
 """
 
 import argparse
+import ctypes
 import fcntl
 import hashlib
 import json
@@ -27,6 +28,7 @@ from pathlib import Path
 from typing import IO, Any
 
 MIB = 1 << 20
+MNT_FORCE, MNT_DETACH = 1, 2
 TIMEOUT_SECONDS = 300
 LOG_NODE_COUNT = 3
 # Six storage nodes form coded groups.
@@ -59,7 +61,8 @@ class Cluster:
         self.mount_point = directory / "mount"
         self.mount_point.mkdir()
         self.spawn_command(f"mount {self.mount_point}")
-        cleanup.callback(lambda: subprocess.call(["umount", "--lazy", self.mount_point]))
+        # A child process would close the script's locked files, which waits for the killed nodes.
+        cleanup.callback(ctypes.CDLL(None).umount2, bytes(self.mount_point), MNT_FORCE | MNT_DETACH)
         wait_until("the store is mounted", self.mount_point.is_mount)
         self.gateway_url = self.spawn_command("gateway --listen 127.0.0.1:0").readline().decode()
 
@@ -139,10 +142,11 @@ class File:
 
     def expect_content(self, suffix: str = "") -> None:
         """Records that the path with `suffix` must name the current version."""
+        self.record_version("versions", self.path + suffix)
+
+    def record_version(self, table: str, path: str) -> None:
         sha256 = hashlib.sha256(self.content).hexdigest()
-        self.cluster.record_expectation(
-            "versions", path=self.path + suffix, version=self.version, sha256=sha256
-        )
+        self.cluster.record_expectation(table, path=path, version=self.version, sha256=sha256)
 
     def sign_url(self) -> None:
         report = self.cluster.fetch_report(f"/api/sign{self.path}?ttl=7d")
@@ -211,12 +215,30 @@ def write_compacted_file(cluster: Cluster, directory: str) -> None:
     file.expect_content()
 
 
+def write_sealed_file(cluster: Cluster) -> None:
+    """The cluster must be empty. A later write takes one block out of the extent."""
+
+    def is_sealed() -> bool:
+        status = json.loads(cluster.run_command("status --json"))
+        return bool(status["sealed_bytes"] == 8 * MIB)
+
+    file = File(cluster, "/sealed")
+    for _ in range(16):
+        file.append_data(MIB // 2)
+    file.add_tag("cold")
+    cluster.run_command("settings --seal-after 0s")
+    wait_until("the file is sealed", is_sealed)
+    cluster.run_command("settings --seal-after 30m")
+    file.write_range(3 * MIB + 7, 100)
+    file.expect_content()
+
+
 def write_partly_released_piece(cluster: Cluster) -> None:
-    """The cluster must be empty."""
+    """The cluster must hold only the sealed file."""
 
     def is_released() -> bool:
         space = json.loads(cluster.run_command("status --json"))["space"]
-        return bool(space["stored_bytes"] == MIB * 3 // 2)
+        return bool(space["stored_bytes"] == 9 * MIB * 3 // 2)
 
     file = File(cluster, "/released")
     file.write_range(0, MIB)
@@ -232,7 +254,35 @@ def write_replaced_file(cluster: Cluster, directory: str) -> None:
     file.write_range(100, 100)
     cluster.run_command(f"tag add {file.path} kept")
     cluster.run_command(f"mv {replacement.path} {file.path} --replace")
-    file.expect_content(".~1~@kept")
+    file.record_version("trashed_versions", f"{file.path}@kept")
+
+
+def write_tagged_tree(cluster: Cluster, directory: str) -> None:
+    """Leaves directory tags, links, a nested quota, and a removed directory in the trash."""
+    top = f"{directory}-tree"
+    paths = [f"{top}/{name}" for name in ["changed", "inner/kept", "removed/deep/file"]]
+    changed, kept, removed = (File(cluster, path) for path in paths)
+    cluster.run_command(f"quota set {top} --bytes 1MiB --files 100")
+    cluster.run_command(f"quota set {top}/inner --bytes 100KiB")
+    cluster.run_command(f"trash policy {top} --all-files --retention 72h")
+    for file in [changed, kept, removed]:
+        file.append_data(20_000)
+    cluster.run_command(f"ln --symbolic inner/kept {top}/link")
+    for name in ["ended", "first"]:
+        cluster.run_command(f"tag add {top} {name}")
+    for file in [changed, kept, removed]:
+        file.record_version("versions", file.path.replace(top, f"{top}@first"))
+    kept.record_version("versions", f"{top}@first/link")
+    cluster.run_command(f"tag rm {top} ended")
+    cluster.record_expectation("ended_tags", path=f"{top}@ended/changed")
+
+    changed.append_data(3000)
+    cluster.run_command(f"rm -r {top}/removed")
+    removed.record_version("trashed_versions", f"{removed.path}@{removed.version}")
+    cluster.run_command(f"tag add {top} second --ttl 72h")
+    changed.record_version("versions", f"{top}@second/changed")
+    cluster.record_expectation("quotas", path=top, max_bytes=MIB, used_bytes=43_000)
+    cluster.record_expectation("quotas", path=f"{top}/inner", max_bytes=102_400, used_bytes=20_000)
 
 
 def write_through_mount(cluster: Cluster, directory: str) -> None:
@@ -271,9 +321,11 @@ def write_cluster(cluster: Cluster) -> None:
         for write_files in [write_held_versions, write_retained_history, write_compacted_file]:
             write_files(cluster, f"/{name}")
         write_replaced_file(cluster, f"/{name}")
+        write_tagged_tree(cluster, f"/{name}")
         write_through_mount(cluster, f"/{name}")
         write_tokens(cluster, name)
 
+    write_sealed_file(cluster)
     write_partly_released_piece(cluster)
     cluster.run_command("settings --max-index-size 3GiB")
     run_workload("snapshot")

@@ -99,3 +99,29 @@ fn stored_and_transmitted_types_match_the_schema() {
         Vec::from_iter(new.difference(&old))
     );
 }
+
+/// `released_schema.txt` is `schema.txt` of the last release, whose programs and data this one must
+/// understand, and whose nodes decode the messages and snapshots of this one during an upgrade.
+#[test]
+fn released_types_lose_nothing_and_gain_only_optional_fields() {
+    let directory = Path::new(env!("CARGO_MANIFEST_DIR"));
+    let released = fs::read_to_string(directory.join("tests/released_schema.txt")).unwrap();
+    let current = build_schema(directory.parent().unwrap());
+    let get_name = |line: &str| {
+        line.split([' ', '='])
+            .take(1 + usize::from(line.starts_with("method ")))
+            .collect::<String>()
+    };
+    let [released_names, current_names] =
+        [&released, &current].map(|schema| BTreeSet::from_iter(schema.lines().map(get_name)));
+    let removed_names = Vec::from_iter(released_names.difference(&current_names));
+    assert!(removed_names.is_empty(), "the last release needs {removed_names:#?}");
+    let is_new_required_field = |line: &&str| {
+        let name = get_name(line);
+        name.rsplit_once('.').is_some_and(|(owner, _)| released_names.contains(owner))
+            && !released_names.contains(&name)
+            && !(line.contains("serde(default") || line.contains(": Option<"))
+    };
+    let required_fields = Vec::from_iter(current.lines().filter(is_new_required_field));
+    assert!(required_fields.is_empty(), "the last release lacks {required_fields:#?}");
+}

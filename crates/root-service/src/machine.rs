@@ -263,6 +263,12 @@ impl StateMachine for RootMachine {
                         Some(tokens) => self.tokens = tokens,
                         None => self.tokens.expire_all_tokens(unix_ms),
                     }
+                    if self.feature_level >= 5 {
+                        // A token may have been revoked while another key was in use.
+                        self.retired_tokens
+                            .values()
+                            .for_each(|other| self.tokens.copy_revocations(other));
+                    }
                     self.publish_revocations();
                 }
                 RootOutput::Done
@@ -400,6 +406,25 @@ mod tests {
                 machine.restore_chunk(&chunk).unwrap();
             }
         }
+    }
+
+    #[test]
+    fn a_revocation_under_a_later_key_survives_the_return_of_the_first() {
+        let founding = FoundingRecord { map: create_map(3, 3).into(), unix_ms: 1 };
+        let mut machine = RootMachine::new(&founding, &RootOptions::default());
+        let set_key = |digest| RootCommand::SetTokenKey { digest, unix_ms: 2 };
+        for command in [
+            RootCommand::RaiseFeatureLevel(5),
+            set_key(1),
+            set_key(2),
+            RootCommand::RevokeTokens { name: "admin".into() },
+            set_key(3),
+        ] {
+            machine.apply(command).unwrap();
+        }
+        assert_eq!(machine.membership.map.revoked_tokens.len(), 0);
+        machine.apply(set_key(1)).unwrap();
+        assert_eq!(machine.membership.map.revoked_tokens.len(), 1);
     }
 
     /// The newest map is from before the first recovery's epoch has added its group.

@@ -105,6 +105,13 @@ impl TokenRegistry {
         }
     }
 
+    /// Revokes each registered token that `other` has revoked.
+    pub(crate) fn copy_revocations(&mut self, other: &Self) {
+        for id in other.list_revoked_ids() {
+            self.0.entry(id).and_modify(|token| token.is_revoked = true);
+        }
+    }
+
     /// Reflects a change of the signing key, after which no revocation is needed.
     pub(crate) fn expire_all_tokens(&mut self, unix_ms: u64) {
         for id in self.find_ids(|token| token.is_revoked) {

@@ -312,6 +312,17 @@ fn diff_has_a_reverted_write_after_a_hold_between_its_versions_is_released() {
     assert_ne!(diff_versions(&harness, 1, 4, 0), [], "the diff omits a write");
 }
 
+/// A known bug: a removed range ends at the size of the condition's version.
+#[test]
+#[should_panic(expected = "missed conflict")]
+fn a_removed_hole_beyond_the_size_of_the_version_conflicts() {
+    let mut harness = create_pinned_hole(piecelog_proto::FORMAT_VERSION);
+    for size in [40 * BLOCK_BYTES, 100] {
+        harness.commit_change(FILE, Change::Truncate { size }).unwrap();
+    }
+    assert!(has_conflict(&mut harness, 20 * BLOCK_BYTES, 1), "missed conflict");
+}
+
 /// A known bug: a block records at most 16,384 separate ranges.
 #[test]
 #[should_panic(expected = "false conflict")]

@@ -11,6 +11,7 @@ mod added_fields;
 mod migration;
 mod signed_urls;
 mod simulated_cluster;
+mod trees;
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
@@ -45,6 +46,10 @@ struct Manifest {
     tokens: Vec<ExpectedToken>,
     settings: Vec<ExpectedSettings>,
     signed_urls: Vec<signed_urls::ExpectedUrl>,
+    /// Each has a selector, and applies once its file is restored.
+    trashed_versions: Vec<ExpectedVersion>,
+    ended_tags: Vec<trees::EndedTag>,
+    quotas: Vec<trees::ExpectedQuota>,
     change_times_ns: BTreeMap<PathBuf, i64>,
 }
 
