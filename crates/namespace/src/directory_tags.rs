@@ -5,6 +5,7 @@
 
 mod attempts;
 mod chunks;
+mod ended_names;
 mod losses;
 mod queries;
 mod restricted;
@@ -26,6 +27,7 @@ pub use self::attempts::{Attempt, AttemptId, TagCommand};
 pub(crate) use self::chunks::ChunkId;
 use self::chunks::ChunkTable;
 pub use self::chunks::{Chunk, TreeCapture};
+use self::ended_names::EndedNames;
 pub use self::restricted::{ChunkIndex, ScopedTags};
 use self::tagged_paths::TaggedPaths;
 use crate::tree::ChangeContext;
@@ -51,6 +53,8 @@ pub struct DirectoryTags {
     last_chunk_id: ChunkId,
     last_version: Version,
     ended_versions: Arc<RangeInclusiveSet<u64>>,
+    #[serde(default)]
+    ended_names: EndedNames,
     #[serde(default)]
     paths: TaggedPaths,
     /// Increases whenever an attempt ends.
@@ -152,6 +156,9 @@ impl DirectoryTags {
     fn remove_tree(&mut self, key: TreeKey, context: ChangeContext) {
         self.record_removal_time(key, context);
         let tree = self.take_tree(key);
+        if let Some(name) = tree.name.filter(|_| context.feature_level < 5) {
+            self.ended_names.insert_name(key.directory, name);
+        }
         self.end_tree(key.version, tree.chunk_ids.iter());
     }
 

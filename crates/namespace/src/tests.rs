@@ -5,6 +5,7 @@ mod links;
 mod model;
 mod replaced_files;
 mod spare_files;
+mod tree_removals;
 
 use piecelog_controller::example_maps::create_map;
 use piecelog_proto::namespace::{

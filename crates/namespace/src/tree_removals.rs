@@ -3,6 +3,8 @@
 //! Each step removes the first leaves of the tree, exactly as `Remove` requests of the same caller
 //! would. The last step records the result of the request, so any leader can continue.
 
+use std::collections::BTreeSet;
+
 use piecelog_proto::cluster::ClusterMap;
 use piecelog_proto::namespace::{
     ChangeNamespace, ChangeOptions, EntryKey, Inode, LinkPolicy, Location, NamespaceChange,
@@ -14,6 +16,9 @@ use crate::tree::ChangeContext;
 use crate::{ChangeProgress, Namespace, RecordedRevisions};
 
 const MAX_ENTRIES_PER_STEP: usize = 256;
+/// The removal of an entry visits all its ancestors. From feature level 5, a step ends once their
+/// number exceeds this.
+const MAX_ANCESTORS_PER_STEP: usize = 16 * MAX_ENTRIES_PER_STEP;
 const MAX_TREE_REMOVAL_COUNT: usize = 4096;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -82,8 +87,11 @@ impl Namespace {
             return Err(format_error!(Conflict, "{path:?} was renamed during its removal"));
         }
         pending_inodes.clear();
-        let mut checked_parent = None;
-        while pending_inodes.len() < MAX_ENTRIES_PER_STEP {
+        let (mut checked_parent, mut checked_directories) = (None, BTreeSet::new());
+        let mut ancestor_count = 0;
+        while pending_inodes.len() < MAX_ENTRIES_PER_STEP
+            && (ancestor_count < MAX_ANCESTORS_PER_STEP || context.feature_level < 5)
+        {
             let leaf = self.tree.find_first_leaf(directory.id);
             // The result must follow the intents of all files.
             if leaf.is_none() && !pending_inodes.is_empty() {
@@ -97,18 +105,20 @@ impl Namespace {
             }
             // A directory that cannot be removed for its tags or settings keeps its entries too.
             for id in parent.into_iter().flat_map(|id| self.tree.iter_directories(id)) {
-                let entry = self.tree.get_entry(id).expect("the directory is not the root");
-                let removal = self.build_removal(entry)?;
-                self.protect_tagged_trees(&removal, context.feature_level)?;
-                self.protect_directory_settings(&removal, options, context)?;
+                if !checked_directories.insert(id) {
+                    break;
+                }
+                self.protect_directory(id, options, context)?;
                 if id == directory.id {
                     break;
                 }
             }
+            let entry = leaf.unwrap_or(&top_entry);
+            ancestor_count += self.tree.iter_directories(entry.directory).count();
             let request = ChangeNamespace {
                 request_id: 0,
                 known_result_count: 0,
-                change: self.build_removal(leaf.unwrap_or(&top_entry))?,
+                change: self.build_removal(entry)?,
                 options: options.clone(),
                 leases: Vec::new(),
             };
@@ -125,6 +135,24 @@ impl Namespace {
             }
         }
         Ok(Some(ChangeProgress::RemovingTree))
+    }
+
+    /// Fails if the directory `id` could not be removed even if it were empty.
+    fn protect_directory(
+        &self,
+        id: InodeId,
+        options: &ChangeOptions,
+        context: ChangeContext,
+    ) -> Result<()> {
+        let check_removal = |removal| {
+            self.protect_tagged_trees(&removal, context.feature_level)?;
+            self.protect_directory_settings(&removal, options, context)
+        };
+        let entry = self.tree.get_entry(id).expect("the directory is not the root");
+        let location = Location::from_name(entry.directory, &entry.name)?;
+        // A path costs as much as its depth, so only an error gets one.
+        check_removal(NamespaceChange::Remove { location })
+            .or_else(|_| check_removal(self.build_removal(entry)?))
     }
 
     /// Fails unless the caller may list each directory from `top` down to `parent`. It must precede

@@ -163,15 +163,22 @@ impl RootMachine {
     }
 
     fn raise_level(&mut self, level: u32) {
-        self.feature_level = self.feature_level.max(level);
+        self.set_min_level(level);
         self.publish_format_version();
+    }
+
+    fn set_min_level(&mut self, level: u32) {
+        if self.feature_level < 5 && level >= 5 {
+            self.namespace.rebuild_tagged_paths();
+        }
+        self.feature_level = self.feature_level.max(level);
     }
 
     /// From level 4, the map's format version is the feature level of the root group.
     fn publish_format_version(&mut self) {
         // The map of a new cluster is ahead of the level, and so is one that a recovery has adopted.
         if self.membership.map.format_version > MIN_FORMAT_VERSION {
-            self.feature_level = self.feature_level.max(self.membership.map.format_version);
+            self.set_min_level(self.membership.map.format_version);
         }
         let level = self.feature_level;
         if level >= MIN_FORMAT_VERSION && level > self.membership.map.format_version {

@@ -51,6 +51,7 @@ impl Namespace {
                 match tags.select_tree(directory, &selector, *min_version) {
                     Err(error) if !is_wait => {
                         self.check_former_tags(location)?;
+                        tags.check_ended_names(directory, &selector)?;
                         // An ended version may be that of another directory.
                         return Err(match selector {
                             VersionSelector::Number(version) => describe_absent_version(version),
@@ -152,6 +153,21 @@ impl DirectoryTags {
         };
         key.ok_or_else(|| {
             format_error!(VersionNotFound, "no tag of the directory matches {pattern:?}")
+        })
+    }
+
+    /// Fails with `VersionExpired` if `selector` matches the name of a tag that has ended.
+    fn check_ended_names(&self, directory: InodeId, selector: &VersionSelector) -> Result<()> {
+        let pattern = match selector {
+            VersionSelector::Number(_) => return Ok(()),
+            VersionSelector::Latest => "*",
+            VersionSelector::Tag(pattern) => pattern,
+        };
+        self.ended_names.find_name(directory, pattern).map_or(Ok(()), |name| {
+            Err(format_error!(
+                VersionExpired,
+                "the directory tag {name:?} has been removed or has expired"
+            ))
         })
     }
 

@@ -28,7 +28,7 @@ async fn verify_trees(client: &Client, manifest: &Manifest) {
     assert!(collect_cluster_status(client).await.sealed_bytes >= 7 << 20);
     for EndedTag { path } in &manifest.ended_tags {
         let error = client.open_versioned(path, false).await.err().expect(path);
-        assert_ne!(error.kind, ErrorKind::NotFound, "{error}");
+        assert_eq!(error.kind, ErrorKind::VersionExpired, "{error}");
     }
     let quotas = client.list_quotas("/").await.unwrap();
     assert_eq!(quotas.len(), manifest.quotas.len());
