@@ -5,10 +5,10 @@ use std::sync::Arc;
 use futures::future::try_join_all;
 use piecelog_history::Command;
 use piecelog_proto::directory_tags::{
-    EndTrees, HoldVersions, MAX_HOLDS_PER_COMMAND, TaggedContent,
+    EndTrees, HoldVersions, ListHoldingTrees, MAX_HOLDS_PER_COMMAND, TaggedContent,
 };
 use piecelog_proto::log::delegations::RecallDelegation;
-use piecelog_proto::{FileKey, RpcError, require};
+use piecelog_proto::{FileKey, RpcError, Version, require};
 
 use super::delegations::recall_delegation;
 use super::{GroupRoutes, LogGroup};
@@ -16,6 +16,7 @@ use super::{GroupRoutes, LogGroup};
 impl GroupRoutes<'_> {
     pub(super) fn add_tree_requests(&mut self) {
         self.add_async_handler(hold_versions, |request| request.group);
+        self.add_async_handler(list_holding_trees, |request| request.file.group);
         self.add_async_handler(end_trees, |request| request.group);
     }
 }
@@ -42,6 +43,18 @@ async fn hold_versions(
     group.execute_command(Command::HoldVersions { tree, files: files.clone() }).await?;
     let state = group.replica.read_state();
     files.into_iter().map(|file| state.find_held_content(tree, file)).collect()
+}
+
+async fn list_holding_trees(
+    group: Arc<LogGroup>,
+    ListHoldingTrees { file, version }: ListHoldingTrees,
+) -> Result<Vec<Version>, RpcError> {
+    group.replica.wait_for_read_barrier().await?;
+    let holds = {
+        let state = group.replica.read_state();
+        state.is_only_held(file.id, version).then(|| state.tree_holds().clone())
+    };
+    Ok(holds.map_or(Vec::new(), |holds| holds.list_holding_trees(file.id, version)))
 }
 
 /// A reconciliation can reverse a release, so only the latest state proves it.

@@ -25,6 +25,7 @@ define_methods! {
     254, Reader: ExpandLinks => Option<ExpandedPath>;
     914, Node: HoldVersions => Vec<Option<TaggedContent>>;
     915, Node: EndTrees => ();
+    916, Node: ListHoldingTrees => Vec<Version>;
 }
 
 /// The most entries of one tree, including its top directory.
@@ -221,4 +222,11 @@ pub struct EndTrees {
     pub group: GroupId,
     #[serde(with = "compact")]
     pub trees: Vec<RangeInclusive<u64>>,
+}
+
+/// Returns [`crate::access::GetFilePermissions::holding_trees`]. It needs format version 5.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListHoldingTrees {
+    pub file: FileKey,
+    pub version: Version,
 }

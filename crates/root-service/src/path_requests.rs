@@ -47,6 +47,7 @@ impl RootService {
             request.options.has_tagged_source =
                 service.has_tagged_source(&request.change, &peer).await?;
             service.set_clone_attributes(&mut request).await?;
+            service.deny_tagged_source(&mut request.change, &peer).await?;
             service.change_namespace(request).await
         });
         router.add_async_handler(self, Self::get_result_count);

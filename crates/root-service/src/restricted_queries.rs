@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use piecelog_namespace::{DirectoryTree, Namespace, ScopedTags, copy_clone_attributes};
 use piecelog_proto::access::{FilePermissions, GetFilePermissions, TokenScope};
-use piecelog_proto::directory_tags::DENIED_VERSION;
+use piecelog_proto::directory_tags::{DENIED_VERSION, ListHoldingTrees};
 use piecelog_proto::namespace::{
     ChangeNamespace, DirectoryPage, EntryKey, Inode, InodeDetails, ListDirectory, Location,
     NamespaceChange, ResolvedInode,
@@ -46,10 +46,6 @@ impl RootService {
         else {
             return Ok(false);
         };
-        if version == DENIED_VERSION {
-            let message = "the mode in the directory tag does not let the token read the source";
-            return Err(format_error!(PermissionDenied, "{message}").into());
-        }
         let request = GetFilePermissions {
             scope: scope.clone(),
             file: source,
@@ -58,6 +54,41 @@ impl RootService {
             allow_stale: false,
         };
         Ok(!self.clone().get_file_permissions(request).await?.readable_versions.is_empty())
+    }
+
+    /// Gives a clone the source version [`DENIED_VERSION`] if only trees retain its source, and none of
+    /// them permits the read. It is no error here, because an earlier attempt may have a result.
+    pub(super) async fn deny_tagged_source(
+        &self,
+        change: &mut NamespaceChange,
+        peer: &Peer,
+    ) -> Result<(), RpcError> {
+        let (&mut NamespaceChange::CloneFile { source: file, ref mut version, .. }, Some(scope)) =
+            (change, peer.get_scope())
+        else {
+            return Ok(());
+        };
+        let is_live_readable = |namespace: &Namespace| {
+            namespace.tree.restrict(scope).get_file_permissions(file).is_readable
+        };
+        if scope.user.as_ref().is_none_or(|user| user.user_id == 0)
+            || !self.context.cluster_router.get_map().has_format_version(5)
+            || !self.read_namespace(is_live_readable)?
+        {
+            return Ok(());
+        }
+        let request = ListHoldingTrees { file, version: *version };
+        let trees = self.context.call_group(file.group, &request).await.map_err(|error| {
+            RpcError::Refused(format!(
+                "the log group of the clone's source does not answer: {error}"
+            ))
+        })?;
+        if !trees.is_empty()
+            && !self.is_tagged_readable(scope.clone(), file, *version, trees).await?
+        {
+            *version = DENIED_VERSION;
+        }
+        Ok(())
     }
 
     /// Gives a clone without a `creation_mode` the attributes of its source.

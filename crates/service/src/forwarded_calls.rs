@@ -10,7 +10,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use piecelog_proto::access::GetFilePermissions;
 use piecelog_proto::control::{FinishVoterChange, GetGroupAssignment};
-use piecelog_proto::directory_tags::{EndTrees, HoldVersions};
+use piecelog_proto::directory_tags::{EndTrees, HoldVersions, ListHoldingTrees};
 use piecelog_proto::log::locks::FindLockConflict;
 use piecelog_proto::log::{
     CreateHistory, DeleteHistories, GetFileStatus, RecordRename, RenewLease,
@@ -59,6 +59,7 @@ define_forwardable_requests!(
     CreateHistory,
     DeleteHistories,
     EndTrees,
+    ListHoldingTrees,
     DescribeHistories,
     FindLockConflict,
     FinishVoterChange,

@@ -1,7 +1,7 @@
 //! Decides which directory the selector in a path refers to.
 
 use piecelog_proto::access::TokenScope;
-use piecelog_proto::directory_tags::TreeKey;
+use piecelog_proto::directory_tags::{DENIED_VERSION, TreeKey};
 use piecelog_proto::log::VersionSelector;
 use piecelog_proto::namespace::{EntryKey, LinkPolicy, Location, NamespaceChange};
 use piecelog_proto::selector::split_selected_name;
@@ -75,12 +75,19 @@ impl Namespace {
         directory.map_or(Ok(()), |directory| tree.check_tag_access(directory, SEARCH))
     }
 
-    /// Applies [`Self::check_selector`] to the locations of `change`, and refuses links to selectors.
+    /// Applies [`Self::check_selector`] to the locations of `change`, and refuses links to selectors and
+    /// the clone of [`DENIED_VERSION`].
     pub(crate) fn check_change_selectors(
         &self,
         change: &NamespaceChange,
         scope: Option<&TokenScope>,
     ) -> Result<()> {
+        if let NamespaceChange::CloneFile { version: DENIED_VERSION, target, .. } = change {
+            return Err(format_error!(
+                PermissionDenied,
+                "no directory tag lets the token read the source of the clone {target}"
+            ));
+        }
         change.list_locations().into_iter().try_for_each(|location| {
             scope.map(|scope| self.check_selector(location, scope)).transpose()?;
             self.tree.refuse_link_selector(&location.to_last_entry(), scope)

@@ -140,6 +140,18 @@ impl TaggedPaths {
                 || pattern.matches(&start.0[path.len() + 1..])
         })
     }
+
+    /// Returns whether `selector` has named a tag of any directory below `path`.
+    fn contains_selector_below(&self, path: &str, selector: &VersionSelector) -> bool {
+        let get_path = |key: &'_ Key| key.0.split(SEPARATOR).next().unwrap_or_default().to_owned();
+        let mut checked_path = String::new();
+        self.ranges.overlapping(&build_prefix_range(&format!("{path}/"))).any(|range| {
+            let path = get_path(&range.start);
+            path != get_path(&range.end)
+                || (std::mem::replace(&mut checked_path, path) != checked_path
+                    && self.contains_selector(&checked_path, selector))
+        })
+    }
 }
 
 impl Namespace {
@@ -244,10 +256,16 @@ impl Namespace {
                 let forms = link_forms.into_iter().chain([final_form]);
                 paths.extend(forms.map(|(path, rest)| join_names(&path, &rest)));
             }
-            let mut paths = paths.iter().map(|path| if path.is_empty() { "/" } else { path });
-            if let Some(path) =
-                paths.find(|path| self.directory_tags.paths.contains_selector(path, &selector))
-            {
+            let former_paths = &self.directory_tags.paths;
+            let mut former_path =
+                (paths.iter().map(|path| if path.is_empty() { "/" } else { path }))
+                    .find(|path| former_paths.contains_selector(path, &selector));
+            // A missing directory may have had a link to one of its tagged directories.
+            let missing_path = join_names(&final_form.0, &names[..1]);
+            if index > 0 && former_paths.contains_selector_below(&missing_path, &selector) {
+                former_path.get_or_insert(&missing_path);
+            }
+            if let Some(path) = former_path {
                 return Err(format_error!(
                     VersionExpired,
                     "the tag {:?} of the directory {path:?} has been removed or has expired, or \

@@ -217,3 +217,25 @@ fn a_reused_name_has_a_selection_time_from_feature_level_5() {
         fixture.check_snapshot();
     }
 }
+
+#[test]
+fn the_rules_for_selectors_apply_only_from_feature_level_5() {
+    for (feature_level, expected_version) in [(4, 1), (5, 2)] {
+        let mut fixture = Fixture { feature_level, ..Fixture::new() };
+        for path in ["/run/grid", "/run@1/grid"] {
+            fixture.create_file(path);
+        }
+        assert_eq!(fixture.add_tag("step", 2), Ok(Version(expected_version)));
+        for (path, target) in [("/latest", "run"), ("/published", "run@step")] {
+            let (location, target) = (parse_path(path), target.into());
+            fixture.apply_change(NamespaceChange::CreateSymbolicLink { location, target }).unwrap();
+        }
+        let is_current = feature_level >= 5;
+        let tags = fixture.namespace.directory_tags.clone();
+        fixture.apply_change(build_remove("/latest")).unwrap();
+        assert_eq!(fixture.namespace.directory_tags != tags, is_current);
+        assert_eq!(fixture.apply_change(build_create_directory("/run/@step")).is_err(), is_current);
+        let expected = if is_current { ErrorKind::InvalidArgument } else { ErrorKind::NotFound };
+        assert_eq!(fixture.apply_change(build_remove("/published/grid")), Err(expected));
+    }
+}

@@ -50,7 +50,7 @@ const EXPECTED_ROLES: &[(u16, Role, Sender)] = list_methods! {
     Admin: 229;
     Writer: 250;
     Reader: 251 252 253 254;
-    Node: 914 915 33682 33683;
+    Node: 914 915 916 33682 33683 33684;
     Reader: 324 328;
     Writer: 325 326 327;
     Reader: 217 230 240 241 242 243 317 318 504 505 506 810 811;

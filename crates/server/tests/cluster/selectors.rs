@@ -54,14 +54,30 @@ fn a_path_that_has_led_to_a_tag_through_links_is_never_absent() {
     });
 }
 
+async fn rename_directory_of_link(client: &Client) {
+    create_run(client, "/runs/7", "data").await;
+    remove_file_tag(client, "/runs/7/grid").await;
+    client.create_symbolic_link("7", "/runs/latest").await.unwrap();
+    assert_eq!(read_path(client, "/runs/latest@step/grid").await.unwrap(), "data");
+    client.rename("/runs", "/finished", false).await.unwrap();
+}
+
+#[test]
+fn a_former_path_of_a_tag_through_a_link_in_a_renamed_directory_is_not_absent() {
+    run_tag_scenario(1, 3, async |_, client| {
+        rename_directory_of_link(client).await;
+        let result = read_path(client, "/runs/latest@step/grid").await;
+        assert_eq!(result, Err(ErrorKind::VersionExpired));
+        assert_eq!(read_path(client, "/runs/user@host/grid").await, Err(ErrorKind::NotFound));
+    });
+}
+
 #[test]
 #[should_panic(expected = "the former path through the moved link looks absent")]
-fn a_former_path_of_a_tag_through_a_link_in_a_renamed_directory_is_never_absent() {
+fn a_former_path_of_a_tag_through_a_link_in_a_replaced_directory_is_not_absent() {
     run_tag_scenario(1, 3, async |_, client| {
-        create_run(client, "/runs/7", "data").await;
-        client.create_symbolic_link("7", "/runs/latest").await.unwrap();
-        assert_eq!(read_path(client, "/runs/latest@step/grid").await.unwrap(), "data");
-        client.rename("/runs", "/finished", false).await.unwrap();
+        rename_directory_of_link(client).await;
+        client.create_directory("/runs", false).await.unwrap();
         assert_eq!(
             read_path(client, "/runs/latest@step/grid").await,
             Err(ErrorKind::VersionExpired),

@@ -158,7 +158,6 @@ fn a_tagged_version_needs_its_tagged_mode_but_not_its_live_path() {
 }
 
 #[test]
-#[should_panic(expected = "the request succeeded")]
 fn a_clone_request_for_a_guessed_version_needs_its_tagged_mode() {
     run_cluster(3, async |cluster, admin| {
         let file = create_file(admin, "/run/settings", "secret").await;
