@@ -67,7 +67,7 @@ async fn add_files_of_tags(
             let entries = client.list_inodes(&id.into()).await.map(|page| page.entries);
             Result::<_>::Ok((path, tags, ignore_removal(entries)?))
         };
-        let visits = stream::iter(std::mem::take(&mut level)).map(|directory| visit(directory));
+        let visits = stream::iter(std::mem::take(&mut level)).map(&visit);
         let mut visits = visits.buffered(MAX_CONCURRENT_LISTING_COUNT);
         while let Some((path, listed_tags, entries)) = visits.try_next().await? {
             let directories = entries.into_iter().filter(|(_, inode)| inode.is_directory());
