@@ -213,7 +213,8 @@ impl RaftHost {
     }
 
     /// Returns whether `group` has no quorum without `lost_nodes`, and this node has the most
-    /// up-to-date log of the other `hosts`. It fails if one of those does not answer.
+    /// up-to-date log of the other `hosts`. It fails if one of those does not answer, or if one has
+    /// a replica while this node's has diverged.
     pub async fn is_chosen_survivor(
         &self,
         group: GroupId,

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::try_join_all;
-use piecelog_proto::consensus::GetReplicaStatus;
-use piecelog_proto::{GroupId, NodeId, RpcError};
+use piecelog_proto::consensus::{GetReplicaStatus, ReplicaStatus};
+use piecelog_proto::{GroupId, NodeId, RpcError, format_error};
 use tokio::time::Instant;
 
 use crate::context::HostContext;
@@ -40,6 +40,7 @@ pub(crate) async fn is_chosen_survivor(
     if local.last_position.index == 0 || (has_quorum(&local) && !is_sole_voter) {
         return Ok(false);
     }
+    let mut other_survivor = None;
     for &peer in hosts.iter().filter(|&peer| *peer != host.node && !lost_nodes.contains(peer)) {
         let remote = fetch_report(host, peer, group).await?;
         if (remote.last_position, peer) > (local.last_position, host.node)
@@ -47,8 +48,19 @@ pub(crate) async fn is_chosen_survivor(
         {
             return Ok(false);
         }
+        other_survivor = other_survivor.or((remote.last_position.index > 0).then_some(peer));
     }
-    Ok(true)
+    // The positions of different histories do not tell which has the acknowledged writes.
+    let is_diverged = |status: &ReplicaStatus| status.group == group && status.is_diverged;
+    match other_survivor.filter(|_| host.list_replica_statuses().iter().any(is_diverged)) {
+        None => Ok(true),
+        Some(peer) => Err(RpcError::Failed(format_error!(
+            Conflict,
+            "the replica of group {group} on node {} has diverged, and node {peer} has another: stop \
+             the node whose replica is to be discarded, and name it as lost too",
+            host.node
+        ))),
+    }
 }
 
 /// Fails unless each other of `hosts` is lost, or reports that it knows no further voter since the

@@ -394,9 +394,17 @@ fn an_old_copy_of_a_sole_voter_removes_no_file_while_a_later_voter_is_lost() {
         let replicas = cluster.list_replicas(client, hosts[0]).await;
         assert_eq!(replicas.iter().map(|replica| replica.voters.len()).max(), Some(1));
 
+        // Each start raises the term of the copy, until its log looks more up to date.
+        for _ in 0..5 {
+            cluster.cut_power(hosts[0]);
+            cluster.start_nodes([hosts[0]]).await;
+            sleep(Duration::from_secs(5)).await;
+        }
+        cluster.start_nodes([hosts[2]]).await;
+        let refusal = piecelog_admin::recover_groups(client, &[lost_node.to_string()]).await;
+        assert_eq!(refusal.unwrap_err().kind, ErrorKind::Conflict);
         let lost_nodes = list_node_ids(cluster, &hosts[..1]);
         cluster.wipe_node(hosts[0]);
-        cluster.start_nodes([hosts[2]]).await;
         assert_eq!(cluster.recover_groups(client, &lost_nodes).await, [LOG_GROUP]);
         assert_eq!(read_path(&cluster.connect_client().await, "/later").await.unwrap(), "new");
     });
