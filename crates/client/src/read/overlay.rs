@@ -210,7 +210,7 @@ pub(super) mod tests {
     fn rows_that_later_runs_repeat_are_visited_once() {
         // The newest run is in the middle, and each of the others has a few visible rows.
         let runs = (0..2000).rev().map(|index: u64| {
-            let offset = 8 * if index % 2 == 0 { 2000 + index } else { 2000 - index };
+            let offset = 8 * if index.is_multiple_of(2) { 2000 + index } else { 2000 - index };
             let rows = StridedRange { offset, length: 4, stride: 8, count: 100_000 };
             PlanRun { rows, source: RunSource::Zeros }
         });
