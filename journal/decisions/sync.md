@@ -35,7 +35,8 @@ A state file in the tree would appear in listings and directory tags, and one ou
 follows its inode through renames, and exists before the inode has its path. It limits an inode to about 6,000 tags.
 
 A lock would keep a restarted process waiting for the lease of the killed one, 60 s. Instead each pass renames an incomplete file to a name of
-its own and fences it. A commit to a visible file must create exactly the next version.
+its own and fences it. A commit to a visible file must create exactly the next version. That was
+[not enough for overlapping passes](../bugs/sync/overlapping-passes.md).
 
 A directory tag can record only the live tree, so the target passes through the state of each missing tag. A request that builds a tree
 from given versions would remove the two costs: the live files step back for a late tag, and removed files go even without `--delete`.

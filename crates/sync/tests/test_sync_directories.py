@@ -127,3 +127,22 @@ def test_update_of_a_file_writes_only_the_changed_range(request, sync, client, d
     file.write(0, b"data")
     report = sync.run(directory, f"file://{tmp_path}")
     assert report["written_bytes"] + report["duplicated_bytes"] == 4096
+
+
+def test_missing_objects_are_copied_again(sync, client, second_client, directory, tmp_path):
+    for name in ["kept", "removed"]:
+        file = client.create(f"{directory}/{name}")
+        file.add_tag("first", file.write(0, generate_data(100_000, name)))
+    client.add_directory_tag(directory, "step-0")
+    client.remove(file.path)
+    sync.run(directory, f"file://{tmp_path}")
+    paths = list(tmp_path.glob(".piecelog-sync/objects/*"))
+    for path in paths:
+        path.unlink()
+    client.open(f"{directory}/kept").add_tag(
+        "second", client.open(f"{directory}/kept").write(0, b"x")
+    )
+    sync.run(directory, f"file://{tmp_path}")
+    sync.run(f"file://{tmp_path}", directory)
+    for path in ["@step-0/removed", "/kept@first", "/kept@second"]:
+        assert second_client.pin(directory + path).read() == client.pin(directory + path).read()

@@ -232,3 +232,25 @@ def test_refused_replay_changes_no_live_file(sync, client, second_client, direct
     second_client.create(f"{directory}/conflict")
     sync.assert_failure("--overwrite", directory, directory)
     assert second_client.list(directory) == [("conflict", False)]
+
+
+@pytest.fixture
+def removed_path(sync, client, directory):
+    """A file that was copied, and then removed at the source before a tag."""
+    file = client.create(f"{directory}/removed")
+    file.write(0, b"data")
+    sync.run(directory, directory)
+    client.remove(file.path)
+    client.add_directory_tag(directory, "step-0")
+    sync.run(directory, directory)
+    return file.path
+
+
+def test_replay_without_delete_moves_a_file_to_the_trash(removed_path, second_client):
+    second_client.restore_from_trash(removed_path)
+    assert second_client.pin(removed_path).read() == b"data"
+
+
+@pytest.mark.xfail(reason="a directory tag can record only the live tree", strict=True)
+def test_replay_without_delete_keeps_a_removed_file(removed_path, second_client):
+    assert second_client.pin(removed_path).read() == b"data"

@@ -20,7 +20,8 @@ def forward_bytes(source, target):
 class TruncatingProxy(socketserver.ThreadingTCPServer):
     """Ends the next upload of a manifest after `body_length` bytes, unless that is None.
 
-    It answers the next `conflict_count` uploads itself, with the status 409.
+    It answers the next `conflict_count` uploads itself, with the status 409. Connections wait
+    for `is_open`.
     """
 
     daemon_threads = True
@@ -28,10 +29,14 @@ class TruncatingProxy(socketserver.ThreadingTCPServer):
     def __init__(self, port):
         super().__init__(("127.0.0.1", 0), ProxyHandler)
         self.target_port, self.body_length, self.conflict_count = port, None, 0
+        self.has_connection, self.is_open = threading.Event(), threading.Event()
+        self.is_open.set()
 
 
 class ProxyHandler(socketserver.StreamRequestHandler):
     def handle(self):
+        self.server.has_connection.set()
+        self.server.is_open.wait()
         with socket.create_connection(("127.0.0.1", self.server.target_port)) as target:
             responses = threading.Thread(target=forward_bytes, args=(target, self.request))
             responses.start()
@@ -87,3 +92,23 @@ def test_conflict_response_is_retried(sync, s3_url, s3_ports, client, directory)
         sync.run(directory, s3_url)
         proxy.shutdown()
     assert proxy.conflict_count == 0
+
+
+def test_delayed_pass_does_not_undo_a_later_one(
+    sync, s3_url, s3_ports, client, second_client, directory
+):
+    file = client.create(f"{directory}/grid")
+    sync.run(directory, s3_url)
+    with TruncatingProxy(s3_ports["s3.port"]) as proxy:
+        threading.Thread(target=proxy.serve_forever, daemon=True).start()
+        proxy.is_open.clear()
+        endpoint = f"http://127.0.0.1:{proxy.server_address[1]}"
+        delayed = sync.start(directory, s3_url, "--delete", "--s3-endpoint", endpoint)
+        assert proxy.has_connection.wait(60)
+        file.add_tag("final", file.write(0, b"final"))
+        sync.run(directory, s3_url, "--delete")
+        proxy.is_open.set()
+        assert delayed.wait() == 0
+        proxy.shutdown()
+    sync.run(s3_url, directory)
+    assert describe_store_tree(second_client, directory) == describe_store_tree(client, directory)

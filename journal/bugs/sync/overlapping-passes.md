@@ -10,4 +10,4 @@ Found by an independent test of backups.
 A lock under a lease would make each restart wait for 60 s. A pass that has lost the file waits for its release and begins again.
 This costs about eight requests per pass and two entries of a quota. `--follow` scans twice when it finds a change. A request that moves or removes a tag has no precondition, and only follows a check of the lock.
 
-**Test.** `test_sync_concurrency.py`.
+**Test.** `test_sync_concurrency.py`, `test_delayed_pass_does_not_undo_a_later_one`.

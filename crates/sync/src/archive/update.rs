@@ -11,7 +11,7 @@ use futures::{StreamExt, stream};
 use tokio::sync::Mutex;
 
 use super::bucket::{Bucket, ManifestTag, ObjectName, ObjectReference};
-use super::collection::CollectionSchedule;
+use super::collection::{CollectionSchedule, Damage};
 use super::content::ArchiveContent;
 use super::manifest::{ContentRecord, Manifest, read_tree};
 use super::merge::merge_trees;
@@ -32,6 +32,8 @@ pub struct ArchiveUpdate<'a> {
     stores_latest_versions: bool,
     collection: &'a CollectionSchedule,
     manifest: RefCell<Manifest>,
+    /// The pass copies these again, if the source has them.
+    damage: RefCell<Damage>,
     /// Of the stored manifest.
     manifest_tag: Mutex<Option<ManifestTag>>,
     is_changed: Cell<bool>,
@@ -58,6 +60,7 @@ impl<'a> ArchiveUpdate<'a> {
             manifest.generation.checked_add(1).context("the generation overflows")?;
         (manifest.source, manifest.nonce) = (pass.source_name.clone(), pass.nonce);
         Ok(Self {
+            damage: collection.find_damage(&bucket, &manifest).await?.into(),
             pass,
             bucket,
             stores_latest_versions,
@@ -84,7 +87,7 @@ impl<'a> ArchiveUpdate<'a> {
             tags.iter().map(move |(name, tag)| (tag.version, directory, path, name))
         });
         for (version, directory, path, name) in BTreeSet::from_iter(tags) {
-            if !self.has_tagged_tree(directory, version) {
+            if !self.has_tagged_tree(directory, version) || !self.damage.borrow().is_empty() {
                 let result = self.copy_tagged_tree(source, path, directory, version).await;
                 self.pass.check_result(
                     path,
@@ -93,6 +96,13 @@ impl<'a> ArchiveUpdate<'a> {
             }
         }
         self.copy_files(source, "", tree, |file| self.list_versions(file)).await;
+        let version_count = self.damage.borrow().len();
+        if version_count > 0 {
+            tracing::warn!(
+                version_count,
+                "the archive lacks objects of versions that were not copied again"
+            );
+        }
     }
 
     async fn copy_tagged_tree(
@@ -110,11 +120,16 @@ impl<'a> ArchiveUpdate<'a> {
                 .all(|(identity, version)| self.has_content(identity, version)),
             "one of its entries was not copied"
         );
+        if self.has_tagged_tree(directory, version) {
+            return Ok(());
+        }
         let object =
             ObjectReference::write_json(&self.bucket, self.allocate_object_name(), &tree).await?;
         let mut manifest = self.manifest.borrow_mut();
         manifest.tagged_trees.entry(directory).or_default().insert(version, object);
-        manifest.count_tree(&tree, 1);
+        if !self.damage.borrow_mut().remove(&(directory, version)) {
+            manifest.count_tree(&tree, 1);
+        }
         self.is_changed.set(true);
         Ok(())
     }
@@ -202,10 +217,21 @@ impl<'a> ArchiveUpdate<'a> {
         &self,
         identity: Identity,
         version: u64,
-        record: ContentRecord,
+        mut record: ContentRecord,
     ) -> Result<()> {
-        Arc::make_mut(self.manifest.borrow_mut().contents.entry(identity).or_default())
-            .insert(version, record);
+        {
+            let mut manifest = self.manifest.borrow_mut();
+            let versions = Arc::make_mut(manifest.contents.entry(identity).or_default());
+            if let Some(earlier) = versions.get(&version) {
+                // A checkpoint must not replace a version to which a tree refers.
+                if record.is_partial && !earlier.is_partial {
+                    return Ok(());
+                }
+                record.tree_count = earlier.tree_count;
+            }
+            versions.insert(version, record);
+        }
+        self.damage.borrow_mut().remove(&(identity, version));
         self.is_changed.set(true);
         if self.is_save_due() { self.save_manifest().await } else { Ok(()) }
     }
@@ -216,10 +242,12 @@ impl<'a> ArchiveUpdate<'a> {
 
     fn has_content(&self, identity: Identity, version: u64) -> bool {
         self.manifest.borrow().get_content(identity, version).is_some()
+            && !self.damage.borrow().contains(&(identity, version))
     }
 
     fn has_tagged_tree(&self, directory: Identity, version: u64) -> bool {
         self.manifest.borrow().get_tagged_tree(directory, version).is_some()
+            && !self.damage.borrow().contains(&(directory, version))
     }
 
     /// Removes the tagged trees that no tag in `tree` names.
@@ -249,6 +277,8 @@ impl<'a> ArchiveUpdate<'a> {
         let content = source.open_content(identity, version).await?;
         let versions = self.manifest.borrow().contents.get(&identity).cloned().unwrap_or_default();
         let nearest = versions.range(..=version).next_back().or(versions.first_key_value());
+        let nearest =
+            nearest.filter(|(base, _)| !self.damage.borrow().contains(&(identity, **base)));
         let (mut base, mut index) = (None, None);
         if let Some((&base_version, record)) = nearest {
             let content = ArchiveContent::open(&self.bucket, record, Default::default()).await?;
@@ -377,6 +407,7 @@ impl Source for CachedSource<'_, '_> {
 
     async fn open_content(&self, identity: Identity, version: u64) -> Result<Arc<dyn Content>> {
         let record = self.update.manifest.borrow().get_content(identity, version).cloned();
+        let record = record.filter(|_| self.update.has_content(identity, version));
         let Some(record) = record else { return self.source.open_content(identity, version).await };
         let versions = self.update.manifest.borrow().contents[&identity].clone();
         Ok(Arc::new(ArchiveContent::open(&self.update.bucket, &record, versions).await?))

@@ -628,7 +628,11 @@ impl Mirror for StoreMirror<'_> {
             }
         }
         let change = NamespaceChange::Remove { location: locate_entry(self.top, path)? };
-        match self.lock.change_namespace_if(change, self.require_entry(path, entry).await?).await {
+        // Like the restore of a tree, a replay removes files that nobody has asked to delete.
+        let trashes_untagged_file = !self.pass.options.delete;
+        let options =
+            ChangeOptions { trashes_untagged_file, ..self.require_entry(path, entry).await? };
+        match self.lock.change_namespace_if(change, options).await {
             Err(error) if error.kind == ErrorKind::DirectoryNotEmpty => Ok(false),
             result => Ok(result.map(|_| true)?),
         }
