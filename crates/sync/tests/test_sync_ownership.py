@@ -138,13 +138,12 @@ def test_user_cannot_read_a_private_file_during_a_pass(
     (source / "large").write_bytes(generate_data(12 * MIB))
     config = second_cluster.create_writer_config(tmp_path, "--uid", "54321", "--gid", "54321")
     process = start_slow_copy(sync, f"file://{source}", directory)
-    wait_until(lambda: second_client.list(f"{directory}/restricted"))
     process.kill()
     process.wait()
     paths = [path for path, kind in list_paths(second_client, directory).items() if kind == "file"]
     assert any(".moved." in path for path in paths)
     with piecelog.connect(config) as user:
-        for path in paths:
+        for path in [*paths, "restricted/report"]:
             with pytest.raises(piecelog.PermissionDeniedError):
                 user.pin(f"{directory}/{path}").read()
 
