@@ -223,7 +223,6 @@ impl RootService {
         if let Some(hold) = request.options.creation_hold {
             self.holder_timers.set_idle_time(hold.holder, Duration::ZERO);
         }
-        let quota_guard = self.check_new_quota(&request.change).await?;
         let mut recorded = RecordedRevisions::new();
         let applied = loop {
             let guard = self.confirm_leases(&request, &leases).await?;
@@ -262,7 +261,6 @@ impl RootService {
                 }
             }
         };
-        drop(quota_guard);
         if let Some(file) = applied.unlinked_file {
             // The file must refuse the writes of open handles. For the author of a cache, it counts as held.
             let decision = self.wait_until(|namespace| match namespace.find_intent(file) {
@@ -289,6 +287,7 @@ impl RootService {
         request: ChangeNamespace,
         recorded_revisions: RecordedRevisions,
     ) -> Result<ChangeProgress, RpcError> {
+        let _guards = self.check_new_quota(&request.change).await?;
         let (request, unix_ms) = (Box::new(request), self.context.environment.get_unix_ms());
         let command = NamespaceCommand::Change { request, unix_ms, recorded_revisions };
         match self.execute_command(RootCommand::Namespace(command)).await? {

@@ -23,7 +23,7 @@ use piecelog_proto::quota::{
 use piecelog_proto::{GroupId, InodeId, RpcError};
 use piecelog_raft::Replica;
 use piecelog_rpc::{Peer, Router};
-use tokio::sync::{MutexGuard, mpsc, oneshot};
+use tokio::sync::{MutexGuard, RwLock, RwLockReadGuard, RwLockWriteGuard, mpsc, oneshot};
 use tokio::time::{sleep, timeout};
 
 use self::ledger::{Ledger, Measurement, Outcome, Task};
@@ -43,6 +43,16 @@ pub(super) struct QuotaLeader {
     tasks: Mutex<Option<mpsc::UnboundedSender<(TaskWaiter, Task)>>>,
     /// Held from the check of a new quota until it is applied.
     creation_lock: tokio::sync::Mutex<()>,
+    /// Renames and links share it. Such a check excludes them if they could invalidate it.
+    link_lock: RwLock<()>,
+}
+
+/// Keeps the check of a new quota valid until it is dropped.
+#[derive(Default)]
+pub(super) struct QuotaGuards<'a> {
+    _creation: Option<MutexGuard<'a, ()>>,
+    _shared_links: Option<RwLockReadGuard<'a, ()>>,
+    _exclusive_links: Option<RwLockWriteGuard<'a, ()>>,
 }
 
 impl QuotaLeader {
@@ -133,21 +143,36 @@ impl RootService {
         self.wait_until(are_deleted).await
     }
 
-    /// Fails if `change` sets a quota that could not count one of its files. The caller keeps the guard
+    /// Fails if `change` sets a quota that could not count one of its files. The caller keeps the guards
     /// until `change` is applied.
     pub(super) async fn check_new_quota(
         &self,
         change: &NamespaceChange,
-    ) -> Result<Option<MutexGuard<'_, ()>>, RpcError> {
-        let NamespaceChange::SetQuota { location, limits: Some(_), .. } = change else {
-            return Ok(None);
+    ) -> Result<QuotaGuards<'_>, RpcError> {
+        let (leader, environment) = (&self.quota_leader, &self.context.environment);
+        let location = match change {
+            NamespaceChange::SetQuota { location, limits: Some(_), .. } => location.clone(),
+            NamespaceChange::Rename { .. }
+            | NamespaceChange::Exchange { .. }
+            | NamespaceChange::Link { .. } => {
+                let _shared_links = Some(leader.link_lock.read().await);
+                return Ok(QuotaGuards { _shared_links, ..Default::default() });
+            }
+            _ => return Ok(QuotaGuards::default()),
         };
         self.get_leading_replica()?;
-        let guard = self.quota_leader.creation_lock.lock().await;
-        let tree = self.query_latest(|state| state.namespace.tree.clone()).await?;
-        let location = location.clone();
-        self.context.environment.run_blocking(move || tree.check_new_quota(&location)).await?;
-        Ok(Some(guard))
+        let mut guards = QuotaGuards {
+            _creation: Some(leader.creation_lock.lock().await),
+            ..Default::default()
+        };
+        let fetch_tree = || self.query_latest(|state| state.namespace.tree.clone());
+        let tree = fetch_tree().await?;
+        if environment.run_blocking(move || tree.has_links_across_quotas()).await {
+            guards._exclusive_links = Some(leader.link_lock.write().await);
+            let tree = fetch_tree().await?;
+            environment.run_blocking(move || tree.check_new_quota(&location)).await?;
+        }
+        Ok(guards)
     }
 
     /// Waits until every file below `directory` is charged to its account and limited by its quotas.

@@ -80,6 +80,14 @@ impl DirectoryTree {
         Some(self.quotas.by_directory.get(&directory)?.limits)
     }
 
+    /// Returns whether an inode has names in different accounts, which only a new quota can cause.
+    /// The call visits all hard links.
+    pub fn has_links_across_quotas(&self) -> bool {
+        let find_account = |entry: &EntryKey| self.find_account(entry.directory);
+        let mut entries = self.further_entries.iter().take_while(|_| self.has_quotas());
+        entries.any(|(id, entry)| self.get_entry(*id).and_then(find_account) != find_account(entry))
+    }
+
     /// Fails if a new quota at `location` would give a file names in two quotas that are not nested,
     /// because a file has only one account. The call visits all hard links.
     pub fn check_new_quota(&self, location: &Location) -> Result<()> {

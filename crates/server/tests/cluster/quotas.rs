@@ -488,6 +488,30 @@ fn a_quota_is_refused_if_a_file_would_have_names_in_two_separate_ones() {
 }
 
 #[test]
+fn a_rename_during_quota_set_puts_no_file_in_two_separate_quotas() {
+    run_cluster(3, async |cluster, client| {
+        let limits = QuotaLimits { max_bytes: Some(1000), max_files: None };
+        add_latency(cluster, Duration::from_millis(5));
+        for delay_ms in (0..60).step_by(3) {
+            let [source, small, large] =
+                ["file", "small", "large"].map(|name| format!("/{delay_ms}/{name}"));
+            client.create(&source, false).await.unwrap();
+            client.create_directory(&small, false).await.unwrap();
+            client.create_hard_link(&source, &format!("{large}/file")).await.unwrap();
+            client.set_quota(&large, limits).await.unwrap();
+            let limit_directory = async {
+                sleep(Duration::from_millis(delay_ms)).await;
+                client.set_quota(&small, limits).await
+            };
+            let target = format!("{small}/file");
+            let (quota, rename) =
+                tokio::join!(limit_directory, client.rename(&source, &target, false));
+            assert_eq!(quota.and(rename.map(drop)).unwrap_err().kind, ErrorKind::CrossQuota);
+        }
+    });
+}
+
+#[test]
 fn a_clone_is_checked_against_the_quota_that_a_rename_gives_its_path() {
     run_cluster(3, async |cluster, client| {
         let source = client.create("/source", false).await.unwrap();
