@@ -1,9 +1,11 @@
-// Intercepts the calls that open and close a file, and those about its view and its individual pointer.
+// Intercepts the calls that open and close a file, and those that depend on the state of the layer:
+// the view, the individual file pointer, and the failed writes.
 
 #include "shim.h"
 
-#include <pthread.h>
+#include <stdatomic.h>
 #include <string.h>
+#include <unistd.h>
 
 static OpenFile *open_files;
 static pthread_mutex_t open_files_mutex = PTHREAD_MUTEX_INITIALIZER;
@@ -43,53 +45,161 @@ static const char *remove_driver_prefix(const char *name) {
     return strncmp(name, "ufs:", 4) == 0 || strncmp(name, "nfs:", 4) == 0 ? name + 4 : name;
 }
 
-INTERCEPT(open, MPI_Comm communicator, const char *name, int mode, MPI_Info info, MPI_File *handle) {
-    int error = FORWARD(open, communicator, name, mode, info, handle);
-    if (error != MPI_SUCCESS || mode & (MPI_MODE_RDONLY | MPI_MODE_SEQUENTIAL)) return error;
-
-    // The ranks must agree, because the collective calls of the layer and the library differ.
-    NativeFile *native = NULL;
-    int results[2] = {convert_status(piecelog_mpiio_open(remove_driver_prefix(name), &native))};
-    results[1] = native == NULL;
-    PMPI_Allreduce(MPI_IN_PLACE, results, 2, MPI_INT, MPI_MAX, communicator);
-    if (results[1]) {
-        piecelog_mpiio_close(native);
-        if (results[0] != MPI_SUCCESS) FORWARD(close, handle);
-        return raise_error(MPI_FILE_NULL, results[0]);
-    }
-
+static void register_file(OpenFile fields) {
     OpenFile *file = allocate_array(1, sizeof *file);
-    *file = (OpenFile){.handle = *handle, .native = native, .is_readable = mode & MPI_MODE_RDWR,
-                       .view = decode_datatype(MPI_BYTE), .element_bytes = 1};
-    FORWARD(get_position, *handle, &file->position);
-    PMPI_Comm_dup(communicator, &file->communicator);
+    *file = fields;
+    pthread_mutex_init(&file->position_mutex, NULL);
     pthread_mutex_lock(&open_files_mutex);
     file->next = open_files;
     open_files = file;
     pthread_mutex_unlock(&open_files_mutex);
-    return MPI_SUCCESS;
+}
+
+// Data sieving rewrites the bytes between the written ones. It would undo a concurrent write of the
+// layer through another handle, which takes no lock. Open MPI has no hint for a single file.
+#ifdef OPEN_MPI
+__attribute__((constructor)) static void disable_data_sieving(void) {
+    setenv("OMPI_MCA_fbtl_posix_write_datasieving", "0", true);
+}
+#endif
+
+// Returns a copy of `info` that disables the data sieving of ROMIO. The caller frees it.
+static MPI_Info create_hints(MPI_Info info) {
+    MPI_Info hints;
+    info == MPI_INFO_NULL ? PMPI_Info_create(&hints) : PMPI_Info_dup(info, &hints);
+    PMPI_Info_set(hints, "romio_ds_write", "disable");
+    return hints;
+}
+
+static int open_writable_file(MPI_Comm communicator, const char *name, int mode, MPI_Info info, MPI_File *handle) {
+    int error = FORWARD(open, communicator, name, mode, info, handle);
+    if (error != MPI_SUCCESS) return error;
+
+    // The ranks must agree, because the collective calls of the layer and the library differ.
+    const char *path = remove_driver_prefix(name);
+    NativeFile *native = NULL;
+    if (!(mode & MPI_MODE_SEQUENTIAL)) error = convert_status(piecelog_mpiio_open(path, &native));
+    struct {
+        int error, lacks_native_file, is_on_mount;
+    } result = {error, !native, native || piecelog_mpiio_is_on_mount(path)};
+    PMPI_Allreduce(MPI_IN_PLACE, &result, 3, MPI_INT, MPI_MAX, communicator);
+    if (result.lacks_native_file) piecelog_mpiio_close(native);
+    if (result.error != MPI_SUCCESS) {
+        // The handle has the error handler of MPI_FILE_NULL, which Open MPI refuses to call.
+        raise_error(*handle, result.error);
+        FORWARD(close, handle);
+        return result.error;
+    }
+    if (!result.is_on_mount) return MPI_SUCCESS;
+
+    OpenFile file = {.handle = *handle, .pin_descriptor = -1};
+    if (!result.lacks_native_file) {
+        file.native = native, file.is_readable = mode & MPI_MODE_RDWR;
+        file.view = decode_datatype(MPI_BYTE), file.element_bytes = 1;
+        FORWARD(get_position, *handle, &file.position);
+        PMPI_Comm_dup(communicator, &file.communicator);
+    }
+    register_file(file);
+    return PMPI_File_set_info(*handle, MPI_INFO_NULL);
+}
+
+// Each rank would select a version by itself, so all open a name of the one that rank 0 has pinned.
+// If a rank has no such name, its path has led to another file, as it can on any file system.
+static int open_read_only_file(MPI_Comm communicator, const char *name, int mode, MPI_Info info, MPI_File *handle) {
+    int rank, rank_count, descriptor = -1;
+    PMPI_Comm_rank(communicator, &rank);
+    PMPI_Comm_size(communicator, &rank_count);
+    const char *path = remove_driver_prefix(name);
+    VersionDescription version = {0};
+    if (rank_count > 1) {
+        // The version must include what each rank has written before its call.
+        PMPI_Barrier(communicator);
+        if (rank == 0) descriptor = piecelog_mpiio_pin_version(path, version);
+        PMPI_Bcast(version, sizeof version, MPI_CHAR, 0, communicator);
+    }
+    char *version_name = NULL;
+    if (version[0]) {
+        char *version_path = piecelog_mpiio_find_version_path(path, version);
+        int has_paths = version_path != NULL;
+        PMPI_Allreduce(MPI_IN_PLACE, &has_paths, 1, MPI_INT, MPI_MIN, communicator);
+        if (has_paths) {
+            version_name = allocate_array(path - name + strlen(version_path), 1);
+            strcpy(mempcpy(version_name, name, path - name), version_path);
+        }
+        free(version_path);
+    }
+    int error = FORWARD(open, communicator, version_name ? version_name : name, mode, info, handle);
+    free(version_name);
+    if (descriptor >= 0 && error != MPI_SUCCESS) close(descriptor);
+    if (descriptor >= 0 && error == MPI_SUCCESS) register_file((OpenFile){.handle = *handle, .pin_descriptor = descriptor});
+    return error;
+}
+
+INTERCEPT(open, MPI_Comm communicator, const char *name, int mode, MPI_Info info, MPI_File *handle) {
+    if (!(mode & MPI_MODE_RDONLY)) return open_writable_file(communicator, name, mode, info, handle);
+    int is_forwarded = !name || communicator == MPI_COMM_NULL || mode & MPI_MODE_DELETE_ON_CLOSE;
+    if (!is_forwarded) PMPI_Comm_test_inter(communicator, &is_forwarded);
+    return is_forwarded ? FORWARD(open, communicator, name, mode, info, handle)
+                        : open_read_only_file(communicator, name, mode, info, handle);
 }
 
 INTERCEPT(close, MPI_File *handle) {
     OpenFile *file = handle ? find_file(*handle, true) : NULL;
-    if (file) {
-        // MPI_MODE_DELETE_ON_CLOSE must not remove the file while another rank transfers data.
-        PMPI_Barrier(file->communicator);
+    if (!file) return FORWARD(close, handle);
+    int write_error = file->write_error;
+    if (file->native) {
+        // This also keeps MPI_MODE_DELETE_ON_CLOSE from removing the file while another rank transfers data.
+        PMPI_Allreduce(MPI_IN_PLACE, &write_error, 1, MPI_INT, MPI_MAX, file->communicator);
         PMPI_Comm_free(&file->communicator);
         piecelog_mpiio_close(file->native);
         piecelog_mpiio_free_layout(file->view);
-        free(file);
     }
-    return FORWARD(close, handle);
+    if (file->pin_descriptor >= 0) close(file->pin_descriptor);
+    pthread_mutex_destroy(&file->position_mutex);
+    free(file);
+    raise_error(*handle, write_error);
+    int error = FORWARD(close, handle);
+    return write_error != MPI_SUCCESS ? write_error : error;
+}
+
+INTERCEPT(sync, MPI_File handle) {
+    int error = FORWARD(sync, handle);
+    OpenFile *file = find_file(handle, false);
+    if (error != MPI_SUCCESS || !file) return error;
+    return raise_error(handle, atomic_exchange(&file->unsynced_error, MPI_SUCCESS));
+}
+
+// The libraries read the file and write it again. Open MPI does so at its own individual file pointer.
+INTERCEPT(preallocate, MPI_File handle, MPI_Offset size) {
+    OpenFile *file = find_file(handle, false);
+    if (!file || !file->native) return FORWARD(preallocate, handle, size);
+    int rank, error = size < 0 ? MPI_ERR_ARG : MPI_SUCCESS;
+    PMPI_Comm_rank(file->communicator, &rank);
+    PMPI_Barrier(file->communicator);
+    if (rank == 0 && size > 0) error = convert_status(piecelog_mpiio_extend(file->native, size));
+    PMPI_Allreduce(MPI_IN_PLACE, &error, 1, MPI_INT, MPI_MAX, file->communicator);
+    return raise_error(handle, error);
+}
+
+INTERCEPT(set_info, MPI_File handle, MPI_Info info) {
+    OpenFile *file = find_file(handle, false);
+    if (!file || file->pin_descriptor >= 0) return FORWARD(set_info, handle, info);
+    MPI_Info hints = create_hints(info);
+    int error = FORWARD(set_info, handle, hints);
+    PMPI_Info_free(&hints);
+    return error;
 }
 
 INTERCEPT(set_view, MPI_File handle, MPI_Offset displacement, MPI_Datatype element_type,
           MPI_Datatype file_type, const char *representation, MPI_Info info) {
-    int error = FORWARD(set_view, handle, displacement, element_type, file_type, representation, info);
     OpenFile *file = find_file(handle, false);
-    if (error != MPI_SUCCESS || !file) return error;
+    bool needs_hints = file && file->pin_descriptor < 0 && info != MPI_INFO_NULL;
+    if (needs_hints) info = create_hints(info);
+    int error = FORWARD(set_view, handle, displacement, element_type, file_type, representation, info);
+    if (needs_hints) PMPI_Info_free(&info);
+    if (error != MPI_SUCCESS || !file || !file->native) return error;
     bool is_native = strcasecmp(representation, "native") == 0;
-    // The data sieving of the library would undo a concurrent write of the layer, which takes no lock.
+    // A collective write of the library would undo a concurrent write of the layer.
     if (is_native != (file->view != NULL)) PMPI_Barrier(file->communicator);
     piecelog_mpiio_free_layout(file->view);
     file->view = is_native ? decode_datatype(file_type) : NULL;
@@ -102,14 +212,15 @@ INTERCEPT(set_view, MPI_File handle, MPI_Offset displacement, MPI_Datatype eleme
 INTERCEPT(get_position, MPI_File handle, MPI_Offset *position) {
     OpenFile *file = find_native_file(handle);
     if (!file) return FORWARD(get_position, handle, position);
-    *position = file->position;
+    pthread_mutex_lock(&file->position_mutex);
+    *position = file->element_bytes > 0 ? file->position / file->element_bytes : 0;
+    pthread_mutex_unlock(&file->position_mutex);
     return MPI_SUCCESS;
 }
 
 INTERCEPT(seek, MPI_File handle, MPI_Offset offset, int origin) {
     OpenFile *file = find_native_file(handle);
     if (!file) return FORWARD(seek, handle, offset, origin);
-    if (origin == MPI_SEEK_CUR) offset += file->position;
     if (origin == MPI_SEEK_END && file->element_bytes > 0) {
         MPI_Offset size;
         int error = PMPI_File_get_size(handle, &size);
@@ -117,9 +228,10 @@ INTERCEPT(seek, MPI_File handle, MPI_Offset offset, int origin) {
         int64_t byte_count = piecelog_mpiio_count_bytes_before(file->view, size - file->displacement);
         offset += (byte_count + file->element_bytes - 1) / file->element_bytes;
     }
-    if (offset < 0 || (origin != MPI_SEEK_SET && origin != MPI_SEEK_CUR && origin != MPI_SEEK_END)) {
-        return raise_error(handle, MPI_ERR_ARG);
-    }
-    file->position = offset;
-    return MPI_SUCCESS;
+    pthread_mutex_lock(&file->position_mutex);
+    if (origin == MPI_SEEK_CUR && file->element_bytes > 0) offset += file->position / file->element_bytes;
+    bool is_valid = offset >= 0 && (origin == MPI_SEEK_SET || origin == MPI_SEEK_CUR || origin == MPI_SEEK_END);
+    if (is_valid) file->position = offset * file->element_bytes;
+    pthread_mutex_unlock(&file->position_mutex);
+    return raise_error(handle, is_valid ? MPI_SUCCESS : MPI_ERR_ARG);
 }

@@ -3,6 +3,7 @@
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <mpi.h>
+#include <pthread.h>
 #include <stdlib.h>
 
 #include "core.h"
@@ -21,10 +22,20 @@
         (*original)(__VA_ARGS__);                                                                 \
     })
 
-// A writable file in the store. The MPI library has it open too, and keeps its shared file pointer.
+// Where the results of the libraries differ, the layer gives those of the one that it is built for.
+#ifdef OPEN_MPI
+enum { IS_ROMIO = false };
+#else
+enum { IS_ROMIO = true };
+#endif
+
+// A file of a mount. The MPI library has it open too, and keeps its shared file pointer.
 typedef struct OpenFile {
     struct OpenFile *next;
     MPI_File handle;
+    // Pins the version of a read-only file, on rank 0. It is -1 for a writable file.
+    int pin_descriptor;
+    // NULL if the MPI library does all transfers. The following fields are then unused.
     NativeFile *native;
     MPI_Comm communicator;
     bool is_readable;
@@ -32,10 +43,15 @@ typedef struct OpenFile {
     Layout *view;
     MPI_Offset displacement;
     MPI_Count element_bytes;
-    // The individual file pointer, in elements. ROMIO miscalculates its own in some views.
+    // The individual file pointer, in bytes of the view. ROMIO miscalculates its own in some views.
     MPI_Offset position;
+    // Held during each use of `position`, including the transfer.
+    pthread_mutex_t position_mutex;
+    // The error of the last failed write, for the close. A sync reports it once.
+    _Atomic int write_error, unsynced_error;
     // The result of the split collective call that has begun, if any.
     bool has_split_call;
+    int split_error;
     MPI_Count split_byte_count;
 } OpenFile;
 

@@ -1,7 +1,6 @@
 // Intercepts the reads and writes at an explicit offset or at the individual file pointer.
 //
-// Each one ends before its first call returns. The MPI library keeps those at the shared file pointer:
-// all ranks then have one view, so its data sieving rewrites no byte that another rank can write.
+// Each one ends before its first call returns. The MPI library keeps those at the shared file pointer.
 
 #include "shim.h"
 
@@ -12,6 +11,7 @@ typedef struct {
     const void *address;
     MPI_Count count;
     MPI_Datatype datatype;
+    bool is_nonblocking;
 } Call;
 
 static int transfer_independently(OpenFile *file, Call call, MPI_Count *byte_count) {
@@ -23,20 +23,33 @@ static int transfer_independently(OpenFile *file, Call call, MPI_Count *byte_cou
     MPI_Count size;
     PMPI_Type_size_x(call.datatype, &size);
     if (size == 0) return MPI_SUCCESS;
-    if (file->element_bytes == 0 || size * call.count % file->element_bytes != 0) return MPI_ERR_IO;
+    // The standard forbids a partial element, but Open MPI transfers it.
+    if (file->element_bytes == 0 || (IS_ROMIO && size * call.count % file->element_bytes != 0)) return MPI_ERR_IO;
 
-    MPI_Offset offset = call.offset ? *call.offset : file->position;
     int is_atomic;
     PMPI_File_get_atomicity(file->handle, &is_atomic);
     Layout *datatype = decode_datatype(call.datatype);
-    Transfer transfer = {file->view, file->displacement, offset * file->element_bytes, call.address,
-                         call.count, datatype, call.is_write, is_atomic};
+    // ROMIO reports the end of the file only in a contiguous read. HDF5 relies on that, because it
+    // clears the bytes that a count omits as if the buffer were contiguous.
+    bool is_contiguous = piecelog_mpiio_is_contiguous(file->view) && piecelog_mpiio_is_contiguous(datatype);
+    bool has_full_count = IS_ROMIO && (!is_contiguous || (call.is_nonblocking && is_atomic));
+    if (!call.offset) pthread_mutex_lock(&file->position_mutex);
+    MPI_Offset position = call.offset ? *call.offset * file->element_bytes : file->position;
+    Transfer transfer = {file->view, file->displacement, position, call.address, call.count, datatype,
+                         call.is_write, is_atomic, IS_ROMIO && !is_contiguous};
     int64_t transferred_bytes = 0;
-    Status status = piecelog_mpiio_transfer(file->native, &transfer, &transferred_bytes);
+    int error = convert_status(piecelog_mpiio_transfer(file->native, &transfer, &transferred_bytes));
+    *byte_count = has_full_count && error == MPI_SUCCESS ? size * call.count : transferred_bytes;
+    if (!call.offset) {
+        // The pointer advances by the requested count, except after a contiguous read that ROMIO
+        // completes within the call.
+        bool stops_at_end = IS_ROMIO && is_contiguous && (!call.is_nonblocking || is_atomic);
+        file->position += stops_at_end && error == MPI_SUCCESS ? transferred_bytes : size * call.count;
+        pthread_mutex_unlock(&file->position_mutex);
+    }
     piecelog_mpiio_free_layout(datatype);
-    *byte_count = transferred_bytes;
-    if (!call.offset) file->position += transferred_bytes / file->element_bytes;
-    return convert_status(status);
+    if (call.is_write && error != MPI_SUCCESS) file->unsynced_error = file->write_error = error;
+    return error;
 }
 
 // The libraries synchronize the ranks before and after a collective call, and HDF5 and PnetCDF rely
@@ -71,6 +84,7 @@ static int cancel_request(void *state, int is_complete) { return MPI_SUCCESS; }
 
 static int run_nonblocking_call(OpenFile *file, Call call, MPI_Request *request) {
     MPI_Count byte_count;
+    call.is_nonblocking = true;
     int error = transfer_data(file, call, &byte_count);
     *request = MPI_REQUEST_NULL;
     if (error != MPI_SUCCESS) return error;
@@ -81,13 +95,14 @@ static int run_nonblocking_call(OpenFile *file, Call call, MPI_Request *request)
 static int begin_split_call(OpenFile *file, Call call) {
     if (file->has_split_call) return raise_error(file->handle, MPI_ERR_IO);
     file->has_split_call = true;
-    return transfer_data(file, call, &file->split_byte_count);
+    return file->split_error = transfer_data(file, call, &file->split_byte_count);
 }
 
 static int end_split_call(OpenFile *file, MPI_Status *status) {
     if (!file->has_split_call) return raise_error(file->handle, MPI_ERR_IO);
     file->has_split_call = false;
-    return fill_status(status, file->split_byte_count);
+    fill_status(status, file->split_byte_count);
+    return raise_error(file->handle, file->split_error);
 }
 
 #define EXPAND(...) __VA_ARGS__

@@ -38,18 +38,27 @@ impl Buffer {
         Bytes::from(data).into()
     }
 
-    /// Returns a function that stores its arguments consecutively, from the start of the buffer.
-    pub fn create_filler(&self) -> impl FnMut(&[u8]) {
+    /// Returns a function that stores the data of consecutive ranges of the given lengths, from the
+    /// start of the buffer. The remainder of a range stays unchanged, unless it `pads_with_zeros`.
+    pub fn create_filler(&self, pads_with_zeros: bool) -> impl FnMut(&[u8], usize) {
         let (mut rows, mut row) = (self.list_rows(), (ptr::null_mut(), 0));
-        move |mut data| {
-            while !data.is_empty() {
+        move |mut data, mut remaining_bytes| {
+            while remaining_bytes > 0 {
                 if row.1 == 0 {
                     row = rows.next().expect("a read returns at most the requested bytes");
                 }
-                let length = row.1.min(data.len());
+                let length = row.1.min(remaining_bytes);
+                let part;
+                (part, data) = data.split_at(length.min(data.len()));
                 // SAFETY: The caller of `new` guarantees that each row is writable.
-                unsafe { row.0.copy_from_nonoverlapping(data.as_ptr(), length) };
-                (row, data) = ((row.0.wrapping_add(length), row.1 - length), &data[length..]);
+                unsafe {
+                    row.0.copy_from_nonoverlapping(part.as_ptr(), part.len());
+                    if pads_with_zeros {
+                        row.0.add(part.len()).write_bytes(0, length - part.len());
+                    }
+                }
+                row = (row.0.wrapping_add(length), row.1 - length);
+                remaining_bytes -= length;
             }
         }
     }

@@ -1,5 +1,7 @@
 //! Which bytes a datatype selects, and in which order.
 
+use std::ops::Range;
+
 /// `count` rows of `length` bytes, of which row `i` starts at `offset + i * stride`. Neither is 0.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Run {
@@ -23,6 +25,13 @@ impl Run {
         (0..self.count).map(move |index| (self.offset + index * self.stride, self.length))
     }
 
+    /// Returns this run, or each of its rows if they descend or overlap.
+    pub fn list_ascending_runs(self) -> impl Iterator<Item = Self> {
+        let whole = (self.stride >= self.length).then_some(self);
+        let rows = self.list_rows().take_while(move |_| whole.is_none());
+        whole.into_iter().chain(rows.map(|(offset, length)| Self::new_row(offset, length)))
+    }
+
     fn shift(self, distance: i64) -> Self {
         Self { offset: self.offset + distance, ..self }
     }
@@ -35,6 +44,15 @@ pub struct Runs(pub Vec<Run>);
 impl Runs {
     pub fn push_row(&mut self, offset: i64, length: i64) {
         self.push_run(Run::new_row(offset, length));
+    }
+
+    /// Returns the smallest range that contains all rows.
+    pub fn compute_bounds(&self) -> Range<i64> {
+        let rows = self.0.iter().flat_map(|run| {
+            [0, run.count - 1].map(|index| (run.offset + index * run.stride, run.length))
+        });
+        let start = rows.clone().map(|(offset, _)| offset).min().unwrap_or(0);
+        start..rows.map(|(offset, length)| offset + length).max().unwrap_or(0)
     }
 
     fn push_run(&mut self, mut run: Run) {
@@ -113,6 +131,11 @@ impl Layout {
         self.data_ends.last().copied().unwrap_or(0)
     }
 
+    /// Returns whether copies of the datatype leave no hole.
+    pub fn is_contiguous(&self) -> bool {
+        matches!(self.runs.0[..], [Run { length, count: 1, .. }] if length == self.extent)
+    }
+
     /// Returns how many bytes of the data of endless copies lie before `offset`. The rows must ascend.
     pub fn count_bytes_before(&self, offset: i64) -> i64 {
         let Some(first) = self.runs.0.first().filter(|_| self.extent > 0) else { return 0 };
@@ -176,8 +199,13 @@ mod tests {
                 (0..expected.len()).flat_map(|end| (0..=end).map(move |start| (start, end)))
             {
                 let runs = layout.select_runs(100, start as i64, end as i64);
-                let actual = list_bytes(runs.0.into_iter().flat_map(Run::list_rows));
+                let bounds = runs.compute_bounds();
+                let runs = Vec::from_iter(runs.0.into_iter().flat_map(Run::list_ascending_runs));
+                assert!(runs.iter().all(|run| run.stride >= run.length), "{runs:?}");
+                let actual = list_bytes(runs.into_iter().flat_map(Run::list_rows));
                 assert_eq!(actual, expected[start..end], "{rows:?}, bytes {start}..{end}");
+                assert_eq!(bounds.start, actual.iter().copied().min().unwrap_or(0));
+                assert_eq!(bounds.end, actual.iter().max().map_or(0, |offset| offset + 1));
             }
         }
     }

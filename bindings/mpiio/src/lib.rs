@@ -4,12 +4,16 @@
 //! them to these functions, which `shim/core.h` declares.
 
 mod buffer;
+mod connection;
 mod datatype;
 mod file;
 mod layout;
+mod mount;
+mod version_paths;
 
-use std::ffi::{CStr, c_char};
+use std::ffi::{CStr, c_char, c_int};
 use std::io::Write;
+use std::os::fd::IntoRawFd;
 
 use piecelog_client::{ErrorKind, Result};
 
@@ -17,6 +21,7 @@ use crate::buffer::Buffer;
 use crate::datatype::{Combiner, compute_runs};
 use crate::file::File;
 use crate::layout::Layout;
+use crate::version_paths::{VersionDescription, find_version_path, pin_version};
 
 #[repr(C)]
 pub enum Status {
@@ -38,6 +43,8 @@ pub struct Transfer<'a> {
     datatype: &'a Layout,
     is_write: bool,
     is_atomic: bool,
+    /// Whether a read stores zeros for the bytes after the end of the file.
+    pads_with_zeros: bool,
 }
 
 /// Prints an error, because MPI reports only its class, and many programs ignore even that.
@@ -82,6 +89,11 @@ pub extern "C" fn piecelog_mpiio_count_bytes_before(view: &Layout, offset: i64) 
     view.count_bytes_before(offset)
 }
 
+#[unsafe(no_mangle)]
+pub extern "C" fn piecelog_mpiio_is_contiguous(layout: &Layout) -> bool {
+    layout.is_contiguous()
+}
+
 /// Leaves `file` null if `path` belongs to another file system.
 ///
 /// # Safety
@@ -98,7 +110,55 @@ pub unsafe extern "C" fn piecelog_mpiio_open(
 
 #[unsafe(no_mangle)]
 pub extern "C" fn piecelog_mpiio_close(file: Option<Box<File>>) {
-    file.into_iter().for_each(|file| file.close());
+    drop(file);
+}
+
+/// Ends the leases of this process. A later open starts new ones.
+#[unsafe(no_mangle)]
+pub extern "C" fn piecelog_mpiio_disconnect() {
+    connection::disconnect_process();
+}
+
+#[unsafe(no_mangle)]
+pub extern "C" fn piecelog_mpiio_extend(file: &File, size: i64) -> Status {
+    report_result(file.descriptor.extend_file(size as u64))
+}
+
+/// # Safety
+/// `path` must be a C string.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn piecelog_mpiio_is_on_mount(path: *const c_char) -> bool {
+    // SAFETY: The caller guarantees that.
+    mount::read_file_key(unsafe { CStr::from_ptr(path) }).is_some()
+}
+
+/// Returns a descriptor that pins the version of `path`, or -1 if a mount has no such version.
+///
+/// # Safety
+/// `path` must be a C string.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn piecelog_mpiio_pin_version(
+    path: *const c_char,
+    version: &mut VersionDescription,
+) -> c_int {
+    // SAFETY: The caller guarantees that.
+    pin_version(unsafe { CStr::from_ptr(path) }, version).map_or(-1, IntoRawFd::into_raw_fd)
+}
+
+/// Returns a form of `path` that always selects `version`, or null. The caller passes it to `free`.
+///
+/// # Safety
+/// `path` must be a C string.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn piecelog_mpiio_find_version_path(
+    path: *const c_char,
+    version: &VersionDescription,
+) -> *mut c_char {
+    // SAFETY: The caller guarantees the first C string, and the second is a `CString`.
+    unsafe {
+        let path = find_version_path(CStr::from_ptr(path), version);
+        path.map_or(std::ptr::null_mut(), |path| libc::strdup(path.as_ptr()))
+    }
 }
 
 /// # Safety
@@ -113,10 +173,16 @@ pub unsafe extern "C" fn piecelog_mpiio_transfer(
     // SAFETY: The caller guarantees that.
     let buffer = unsafe { Buffer::new(address, count, datatype) };
     let runs = view.select_runs(displacement, position, position + buffer.count_bytes());
-    let result = match transfer.is_write {
+    let Transfer { is_write, is_atomic, pads_with_zeros, .. } = *transfer;
+    let copy_data = || match is_write {
+        true => file.write_runs(&runs, &buffer, is_atomic).map(|()| buffer.count_bytes()),
+        false => file.read_runs(&runs, &buffer, pads_with_zeros),
+    };
+    let result = match is_atomic {
         _ if runs.0.is_empty() => Ok(0),
-        true => file.write_runs(&runs, &buffer, transfer.is_atomic).map(|()| buffer.count_bytes()),
-        false => file.read_runs(&runs, &buffer),
+        // The library makes a transfer at the shared file pointer atomic with an exclusive lock.
+        true => file.descriptor.run_with_lock(runs.compute_bounds(), copy_data),
+        false => copy_data(),
     };
     report_result(result.map(|length| *byte_count = length))
 }

@@ -24,7 +24,7 @@ def run_mpi_program(cluster, tmp_path):
         compiler = "mpicc" if source_name.endswith(".c") else "mpifort"
         source = Path(__file__).with_name("programs") / source_name
         library = LIBRARY_DIRECTORY / f"libpiecelog_mpiio_{implementation}.so"
-        flags = ["-Wl,--no-as-needed", library] if link else []
+        flags = ["-Wl,--as-needed", library] if link else []
         if package:
             flags += subprocess.check_output(["pkg-config", "--cflags", "--libs", package]).split()
         subprocess.run([f"{compiler}.{implementation}", source, *flags], cwd=tmp_path, check=True)
@@ -53,9 +53,10 @@ def test_random_datatypes_select_the_bytes_of_a_message(
     assert file.stat().version in [2 * write_count - 1, 2 * write_count]
 
 
+@pytest.mark.parametrize("link", [False, True])
 @for_each_implementation
-def test_fortran_bindings_reach_the_layer(run_mpi_program, implementation, path, file):
-    run_mpi_program(implementation, "mpi_io_interleaved.f90", path)
+def test_fortran_bindings_reach_the_layer(run_mpi_program, implementation, link, path, file):
+    run_mpi_program(implementation, "mpi_io_interleaved.f90", path, link=link)
     result = file.read()
     assert (result.version, result.data) == (4, np.arange(400_000, dtype=np.int32).tobytes())
 
@@ -74,6 +75,11 @@ def test_parallel_hdf5_and_pnetcdf(run_mpi_program, mode, paths):
     run_mpi_program("openmpi", "pnetcdf.c", mode, *paths, package="pnetcdf")
     with xr.open_dataset(paths[1], engine="scipy") as dataset:
         assert np.array_equal(dataset.grid, EXPECTED_GRID)
+
+
+def test_linked_layer_serves_a_program_that_calls_only_hdf5(run_mpi_program, tmp_path, paths):
+    run_mpi_program("mpich", "hdf5.c", "collective", *paths, package="hdf5-mpich", link=True)
+    assert b"libpiecelog_mpiio_mpich.so" in subprocess.check_output(["ldd", tmp_path / "a.out"])
 
 
 def test_fill_values_precede_the_data_of_other_ranks(run_mpi_program, paths):

@@ -110,6 +110,12 @@ impl Transaction {
         Ok(())
     }
 
+    /// Selects the lease of the commit now. If it ends first, the commit fails with `Unavailable`.
+    pub async fn acquire_lease(&mut self) -> Result<()> {
+        let deadline = self.builder.file.session.compute_deadline();
+        self.builder.acquire_lease(deadline).await.map(drop)
+    }
+
     /// Waits until all data is durable, and makes it the next version.
     pub async fn commit(self) -> Result<CommitResult> {
         Ok(self.try_commit().await?)

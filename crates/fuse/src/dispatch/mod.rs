@@ -2,6 +2,7 @@
 
 pub(crate) mod attributes;
 pub(crate) mod handshake;
+pub(crate) mod library_attributes;
 pub(crate) mod metrics;
 pub(crate) mod open;
 pub(crate) mod resumption;
@@ -32,6 +33,7 @@ use crate::caller::helper_threads::is_own_thread;
 use crate::caller::system_call::MAX_REQUEST_BYTES;
 use crate::caller::thread_status::is_exiting;
 use crate::dispatch::attributes::AttributeUse;
+use crate::dispatch::library_attributes::LIBRARY_ATTRIBUTE_PREFIX;
 use crate::dispatch::metrics::RequestMetrics;
 use crate::dispatch::resumption::{Resumption, convert_resent_refusal, get_request_id, is_resent};
 use crate::error::{Result, convert_error};
@@ -277,7 +279,10 @@ impl AsyncFilesystem for Dispatcher {
         number: INodeNo,
         name: &OsStr,
     ) -> Result<Vec<u8>> {
-        self.namespace.get_extended_attribute(context.pid(), number, name).await
+        match name.to_str().and_then(|name| name.strip_prefix(LIBRARY_ATTRIBUTE_PREFIX)) {
+            Some(name) => self.get_library_attribute(context, number, name).await.map(Vec::from),
+            None => self.namespace.get_extended_attribute(context.pid(), number, name).await,
+        }
     }
 
     async fn listxattr(&self, context: &RequestContext, number: INodeNo) -> Result<Vec<OsString>> {

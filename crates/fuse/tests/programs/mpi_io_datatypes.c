@@ -11,6 +11,12 @@
 
 enum { ROUND_COUNT = 150, COPY_COUNT = 3, MAX_EXTENT = 100000, DISPLACEMENT = 11 };
 
+#ifdef OPEN_MPI
+enum { IS_ROMIO = 0 };
+#else
+enum { IS_ROMIO = 1 };
+#endif
+
 // ROMIO refuses a view with large counts.
 static int may_have_large_counts;
 
@@ -95,7 +101,10 @@ static MPI_Datatype create_small_type(int *size) {
         MPI_Get_count(&status, MPI_BYTE, &size);                                                           \
         MPI_Offset position;                                                                               \
         MPI_File_get_position(file, &position);                                                            \
-        assert(position == offset + (kind % 2 ? 0 : size));                                                \
+        int type_size;                                                                                     \
+        MPI_Type_size(type, &type_size);                                                                   \
+        int distance = IS_ROMIO && kind != 4 ? size : count * type_size;                                   \
+        assert(position == offset + (kind % 2 ? 0 : distance));                                            \
         return size;                                                                                       \
     }
 DEFINE_TRANSFER(write)
@@ -145,8 +154,10 @@ static void check_round(MPI_File file, int descriptor) {
     MPI_File_get_position(file, &end);
     assert(end == offset + size);
 
-    // The read asks for one item beyond the end of the file.
-    assert(read_data(file, offset, read_memory, COPY_COUNT + 1, memory_type) == size);
+    // The read asks for one item beyond the end of the file, which ROMIO counts unless both types are contiguous.
+    int is_contiguous = view_size == get_extent(view) && memory_size == get_extent(memory_type);
+    int expected_size = IS_ROMIO && !is_contiguous ? size + memory_size : size;
+    assert(read_data(file, offset, read_memory, COPY_COUNT + 1, memory_type) == expected_size);
     check_bytes(read_memory, COPY_COUNT + 1, memory_type, 0, packed, size);
     free(memory), free(packed), free(content), free(read_memory);
 }

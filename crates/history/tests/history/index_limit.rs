@@ -114,6 +114,22 @@ fn removal_cancels_the_copies_that_no_pin_can_read() {
 }
 
 #[test]
+#[should_panic(expected = "the ended leases are not charged")]
+fn ended_leases_are_charged_until_their_results_expire() {
+    let mut harness = Harness::default();
+    let initial_bytes = get_charged_bytes(&harness);
+    for _ in 0..1000 {
+        harness.open_lease();
+        harness.end_lease(harness.lease);
+    }
+    let added_bytes = get_charged_bytes(&harness) - initial_bytes;
+    assert!(added_bytes >= 250_000, "the ended leases are not charged: {added_bytes} bytes");
+    let retention_ms = HistoryOptions::default().result_retention.as_millis() as u64;
+    [0, retention_ms].into_iter().for_each(|elapsed_ms| harness.advance_clock(elapsed_ms));
+    assert_eq!(get_charged_bytes(&harness), initial_bytes);
+}
+
+#[test]
 fn ended_leases_are_charged_while_their_pieces_are_live() {
     let mut harness = Harness::default();
     for index in 0..1000 {
