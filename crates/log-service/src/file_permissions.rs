@@ -40,6 +40,19 @@ struct CacheEntry {
 }
 
 impl PermissionCache {
+    /// Returns a confirmed `answer` itself, because one with a higher revision may be about another
+    /// version. Otherwise it returns the newest known one.
+    fn record_answer(
+        &self,
+        key: (u64, FileId),
+        answer: Option<FilePermissions>,
+        is_confirmed: bool,
+        request_time: Instant,
+    ) -> FilePermissions {
+        let newest = self.merge_answer(key, answer.clone(), request_time);
+        answer.filter(|_| is_confirmed).or(newest).unwrap_or_default()
+    }
+
     /// Keeps the answer with the higher revision, and returns it.
     fn merge_answer(
         &self,
@@ -194,16 +207,12 @@ impl LogGroup {
         };
         answer.iter_mut().for_each(add_pinned_versions);
         let key = (caller.token_id, file.id);
-        let newest = self.permission_cache.merge_answer(key, answer.clone(), request_time);
-        // An answer with a higher revision may be about another version.
-        if let Some(answer) = answer.filter(|_| is_confirmed) {
-            return (answer, true);
+        let mut permissions =
+            self.permission_cache.record_answer(key, answer, is_confirmed, request_time);
+        if !is_confirmed && permissions.is_readable {
+            add_pinned_versions(&mut permissions);
         }
-        let mut newest = newest.unwrap_or_default();
-        if newest.is_readable {
-            add_pinned_versions(&mut newest);
-        }
-        (newest, false)
+        (permissions, is_confirmed)
     }
 
     /// Returns the version of `access` if only pins and trees retain it, and modes bind `caller`.
@@ -243,4 +252,23 @@ fn is_permitted(
 
 fn describe_removal(id: FileId) -> RpcError {
     format_error!(NotFound, "the file with ID {id} has been removed").into()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_newer_answer_about_the_status_denies_no_confirmed_read_of_a_tagged_version() {
+        let (cache, key, time) = (PermissionCache::default(), (1, FileId(1)), Instant::now());
+        let for_status = FilePermissions { revision: 8, ..Default::default() };
+        let for_read = FilePermissions {
+            revision: 7,
+            readable_versions: vec![Version(3)],
+            ..Default::default()
+        };
+        cache.record_answer(key, Some(for_status.clone()), true, time);
+        assert_eq!(cache.record_answer(key, Some(for_read.clone()), true, time), for_read);
+        assert_eq!(cache.record_answer(key, Some(for_read), false, time), for_status);
+    }
 }

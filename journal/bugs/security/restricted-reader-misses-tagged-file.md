@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Tests.** `a_removed_file_of_a_tag_stays_readable_while_the_namespace_changes`.
+**Tests.** `a_newer_answer_about_the_status_denies_no_confirmed_read_of_a_tagged_version`. A simulated cluster with 16 writers passed without the fix, so it is no test of it.

@@ -207,37 +207,6 @@ fn a_selector_on_a_link_reveals_nothing_outside_the_paths() {
 }
 
 #[test]
-fn a_removed_file_of_a_tag_stays_readable_while_the_namespace_changes() {
-    run_cluster(3, async |cluster, admin| {
-        for index in 0..100 {
-            let file = create_file(admin, &format!("/run/{index}"), "one").await;
-            file.write(0, "two".into()).await.unwrap();
-        }
-        admin.add_directory_tag("/run", build_tag("one")).await.unwrap();
-        for index in 0..100 {
-            admin.remove(&format!("/run/{index}")).await.unwrap();
-        }
-        let client = connect_restricted(cluster, admin, &["/run"], None).await;
-        let read_files = async {
-            for index in 0..100 {
-                assert_eq!(read_path(&client, &format!("/run@one/{index}")).await.unwrap(), "two");
-            }
-        };
-        let change_namespace = async |writer: u64| {
-            for index in 0.. {
-                sleep(Duration::from_micros(100 * writer)).await;
-                admin.create_directory(&format!("/other/{writer}-{index}"), false).await.unwrap();
-            }
-        };
-        tokio::select! {
-            biased;
-            () = read_files => {}
-            _ = futures::future::join_all((0..16).map(change_namespace)) => {}
-        }
-    });
-}
-
-#[test]
 fn a_clone_admits_nobody_whom_its_source_refuses() {
     run_cluster(3, async |cluster, admin| {
         let source = create_file(admin, "/run/report", "secret").await;
