@@ -171,3 +171,23 @@ def test_names_with_the_reserved_prefix_are_copied(route, client, second_client,
         client.create(f"{directory}/{name}").write(0, b"data")
     route.run()
     assert describe_store_tree(second_client, directory) == describe_store_tree(client, directory)
+
+
+@pytest.mark.parametrize("size_change", [0, MIB, -4096])
+def test_pass_that_is_killed_after_its_commit_resumes(
+    sync, client, second_client, directory, size_change
+):
+    file = client.create(f"{directory}/grid")
+    file.write(0, generate_data(8 * MIB))
+    sync.run(directory, directory)
+    copy = second_client.open(file.path)
+    version = copy.stat().version
+    file.write(4096, generate_data(6 * MIB))
+    file.truncate(8 * MIB + size_change)
+    process = sync.start(directory, directory)
+    # The pass records the version only after it has read it back.
+    copy.wait_for_version(version + 1, timeout=60)
+    process.kill()
+    process.wait()
+    sync.run(directory, directory)
+    assert copy.read().data == file.read().data
