@@ -2,37 +2,70 @@
 
 import subprocess
 
+import pytest
 from test_documentation import find_example
 
 SRUN = """#!/bin/bash -e
 for rank in 0 1 2 3; do SLURM_PROCID=$rank "$@"; done
 """
-# Each rank appends, so a restart that kept half a step would repeat bytes. Steps 1 and 2 fail once.
+# Each rank appends, so a restart that kept half a step would repeat bytes. Each step fails once.
+# The failed rank survives: in the next run, it opens its former path for another record.
 MODEL = """#!/bin/bash -e
-if [[ $2 != 3 && $SLURM_PROCID == 2 ]] && mkdir "failed-$2"; then exit 1; fi
+if [[ $SLURM_PROCID == 2 ]] && mkdir "failed-$2"; then
+    echo "$1" > survivor
+    exit 1
+elif [[ -e survivor ]]; then
+    printf X | piecelog append "$(cat survivor)/grid" || true
+    printf X | piecelog append --create "$(cat survivor)/grid"
+    rm survivor
+fi
 printf "$2" | piecelog append --create "$1/grid"
 """
+EXPECTED_GRIDS = ["1111", "11112222", "111122223333"]
 
 
-def test_requeued_model_completes_the_cycle(cluster, client, directory, tmp_path):
-    for name, script in [("srun", SRUN), ("model", MODEL)]:
-        (tmp_path / name).write_text(script)
-        (tmp_path / name).chmod(0o755)
+def write_program(path, script):
+    path.write_text(script)
+    path.chmod(0o755)
+
+
+def find_job_script(name):
+    return find_example("docs/guide/slurm.md", f"#!/bin/bash -e\n#SBATCH --job-name={name}")
+
+
+@pytest.fixture
+def start_job(cluster, directory, tmp_path):
+    write_program(tmp_path / "srun", SRUN)
+    write_program(tmp_path / "model", MODEL)
     environment = cluster.get_environment()
     environment["PATH"] = f"{tmp_path}:{environment['PATH']}"
-    environment |= {"CYCLE": directory, "ARCHIVE": f"file://{tmp_path}/archive"}
+    environment |= {"CYCLE": f"{directory}/cycle", "ARCHIVE": f"file://{tmp_path}/archive"}
+    return lambda name: subprocess.Popen(
+        ["bash", "-ec", find_job_script(name)], env=environment, cwd=tmp_path
+    )
 
-    def start_job(name):
-        script = find_example("docs/guide/slurm.md", f"#!/bin/bash -e\n#SBATCH --job-name={name}")
-        return subprocess.Popen(["bash", "-ec", script], env=environment, cwd=tmp_path)
 
+def test_requeued_model_completes_the_cycle(cluster, directory, tmp_path, start_job):
     products = start_job("products")
     try:
-        assert [start_job("model").wait() for _ in range(3)] == [1, 1, 0]
+        for step in [1, 2, 3]:
+            assert start_job("model").wait() == 1
+            cluster.run_command("tag", "add", f"{directory}/cycle", f"failure-{step}")
+        assert start_job("model").wait() == 0
         assert products.wait() == 0
     finally:
         products.kill()
-    expected = ["1111", "11112222", "111122223333"]
-    assert [(tmp_path / f"grid.{step}").read_text() for step in [1, 2, 3]] == expected
-    cluster.run_command("sync", environment["ARCHIVE"], f"{directory}-restored")
-    assert cluster.run_command("read", f"{directory}-restored@step-2/grid") == expected[1]
+    assert [(tmp_path / f"grid.{step}").read_text() for step in [1, 2, 3]] == EXPECTED_GRIDS
+    cluster.run_command("sync", f"file://{tmp_path}/archive", f"{directory}/restored")
+    assert cluster.run_command("read", f"{directory}/restored@step-2/grid") == EXPECTED_GRIDS[1]
+
+
+def test_model_stops_if_it_cannot_list_its_tags(client, directory, tmp_path, start_job):
+    script = '#!/bin/bash\n[[ "$1 $2" != "tag ls" ]] && PATH=${PATH#*:} exec piecelog "$@"\n'
+    write_program(tmp_path / "piecelog", script)
+    assert start_job("model").wait() == 1
+    assert not (tmp_path / "failed-1").exists()
+
+
+def test_model_has_an_output_path_that_does_not_depend_on_its_working_directory():
+    assert " --output=/" in find_job_script("model")

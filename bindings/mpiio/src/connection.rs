@@ -32,6 +32,8 @@ impl Connection {
             let options = ClientOptions {
                 timeout: MAX_TIMEOUT,
                 config_path: None,
+                // The library keeps the file open on the mount.
+                writes_unlinked_files: true,
                 ..client.options().clone()
             };
             Client::from_router(client.router().clone(), options)

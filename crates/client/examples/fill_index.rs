@@ -69,6 +69,7 @@ impl Writer {
         let file = client.create(&path, true).await?.key();
         let mut writer = Self { client, file, lease: LeaseId(0), next_sequence: Sequence(0) };
         let request = OpenLease {
+            needs_linked_files: false,
             group: file.group,
             client: String::new(),
             secret: None,

@@ -29,6 +29,7 @@ mod quotas;
 mod read;
 mod session;
 mod trash;
+mod trash_restoration;
 mod trees;
 mod upload_window;
 mod write;

@@ -20,6 +20,9 @@ pub struct ClientOptions {
     pub host_name: String,
     /// See [`PoolOptions::checks_modes`].
     pub checks_modes: bool,
+    /// Whether handles can change a removed file while a mount has it open, as POSIX requires of that
+    /// mount. Such a change may be deleted at the last close.
+    pub writes_unlinked_files: bool,
     /// The configuration file, from [`crate::find_config_path`]. The client reads it again every 5 s,
     /// and adopts new seeds, CA certificates and tokens.
     pub config_path: Option<PathBuf>,
@@ -56,6 +59,7 @@ impl Default for ClientOptions {
             name: String::new(),
             host_name: String::new(),
             checks_modes: false,
+            writes_unlinked_files: false,
             config_path: None,
             timeout: Duration::from_secs(60),
             piece_bytes: 1 << 20,

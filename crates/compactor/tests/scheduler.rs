@@ -32,6 +32,7 @@ impl Fixture {
         let retention = RetentionPolicy { window: Duration::from_secs(1), history_bytes };
         log.apply(Command::CreateFile { file: FILE.id, retention }).unwrap();
         let Ok(Output::Lease(lease)) = log.apply(Command::OpenLease {
+            needs_linked_files: false,
             caller: None,
             client: String::new(),
             secret: None,

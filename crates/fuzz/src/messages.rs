@@ -108,6 +108,7 @@ pub fn apply_commands(recording: &Recording, mut input: &[u8]) -> Result<()> {
     let mut state = LogState::new(group, HistoryOptions::default());
     state.apply(Command::CreateFile { file, retention: RetentionPolicy::default() })?;
     state.apply(Command::OpenLease {
+        needs_linked_files: false,
         caller: None,
         client: String::new(),
         secret: None,

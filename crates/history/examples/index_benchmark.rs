@@ -77,6 +77,7 @@ impl Benchmark {
         let open_lease = |_| {
             state
                 .apply(Command::OpenLease {
+                    needs_linked_files: false,
                     caller: None,
                     client: String::new(),
                     secret: None,
@@ -243,6 +244,7 @@ impl Benchmark {
 
     fn pin_latest_version(&mut self) {
         self.time_command(Command::OpenLease {
+            needs_linked_files: false,
             caller: None,
             client: String::new(),
             secret: None,

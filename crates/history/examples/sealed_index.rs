@@ -62,7 +62,13 @@ impl Group {
         for _ in 0..WORKER_COUNT {
             let (client, retry_timeout) = (String::new(), Duration::ZERO);
             state
-                .apply(Command::OpenLease { caller: None, client, secret: None, retry_timeout })
+                .apply(Command::OpenLease {
+                    needs_linked_files: false,
+                    caller: None,
+                    client,
+                    secret: None,
+                    retry_timeout,
+                })
                 .unwrap();
         }
         let file_bytes = arguments.file_size.0;

@@ -44,7 +44,7 @@ pub enum Command {
         files: RangeInclusive<FileId>,
     },
     /// Creates `target` with the content of `source` at `version` as its version 1. A failure
-    /// leaves a tombstone, so a repetition has the same outcome until `target` is deleted.
+    /// leaves a tombstone, for which a repetition gives `Conflict`, or `NotFound` below feature level 5.
     CloneFile {
         source: FileId,
         version: Version,
@@ -60,6 +60,9 @@ pub enum Command {
         /// `None` for the lease of a node.
         #[serde(skip_serializing_if = "Option::is_none")]
         caller: Option<Arc<Caller>>,
+        /// Below feature level 5, it is never set.
+        #[serde(default)]
+        needs_linked_files: bool,
     },
     /// Fails with `LeaseEnded` unless the lease is active.
     SettleLease {

@@ -50,6 +50,9 @@ pub(crate) struct File {
     /// A trashed file keeps all its data, and is charged to no quota.
     #[serde(default)]
     pub is_trashed: bool,
+    /// Whether only holds keep the removed file from its deletion, or from being hidden in the trash.
+    #[serde(default)]
+    pub is_unlinked: bool,
     /// Applies while `is_trashed` is set.
     #[serde(default)]
     pub trash_access: TrashAccess,
@@ -87,6 +90,7 @@ impl File {
             locks: LockTable::default(),
             is_deleted: false,
             is_trashed: false,
+            is_unlinked: false,
             trash_access: TrashAccess::Pinned,
             trash_revision: 0,
             maintenance_ms: None,

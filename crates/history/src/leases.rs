@@ -59,6 +59,9 @@ pub(crate) struct Lease {
     /// The results are kept for at least this long after the end of the lease.
     #[serde(default)]
     pub retry_timeout_ms: u32,
+    /// Whether the lease cannot change a file that has `is_unlinked`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub needs_linked_files: bool,
     /// A snapshot encodes it separately.
     #[serde(skip)]
     pub secret: Option<LeaseSecret>,

@@ -167,8 +167,14 @@ impl LogState {
             Command::TrashFile(request) => return Ok(self.trash_file(request)),
             Command::RestoreFile(request) => self.restore_file(request)?,
             Command::SetLeaseTimeout(timeout) => self.context.leases.timeout = Some(timeout),
-            Command::OpenLease { client, secret, retry_timeout, caller } => {
-                return Ok(self.open_lease(&client, secret, retry_timeout, caller));
+            Command::OpenLease { client, secret, retry_timeout, caller, needs_linked_files } => {
+                return Ok(self.open_lease(
+                    &client,
+                    secret,
+                    retry_timeout,
+                    caller,
+                    needs_linked_files,
+                ));
             }
             Command::Commit(request) => return self.apply_commit(&request),
             Command::CommitInline(request) => return self.apply_inline_commit(request),

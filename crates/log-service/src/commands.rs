@@ -163,7 +163,9 @@ fn open_lease(group: Arc<LogGroup>, request: OpenLease, responder: Responder<Ope
     let remove_scope =
         |caller: &Arc<Caller>| Caller { scope: None, ..Caller::clone(caller) }.into();
     let caller = responder.peer().get_caller().map(remove_scope);
-    let command = Command::OpenLease { client, secret, retry_timeout, caller };
+    let needs_linked_files =
+        request.needs_linked_files && group.context.cluster_router.get_map().has_format_version(5);
+    let command = Command::OpenLease { client, secret, retry_timeout, caller, needs_linked_files };
     group.clone().submit_command(command, Urgency::Immediate, move |result| {
         let lease = result.and_then(LeaseId::from_output);
         responder.respond(lease.inspect(|&id| group.track_lease(LeaseHandle { id, secret })));

@@ -11,12 +11,12 @@ use piecelog_proto::MIN_FORMAT_VERSION;
 use piecelog_proto::RpcError;
 use piecelog_service::feature_level::raise_feature_level;
 use piecelog_service::lease_timeout::replicate_lease_timeout;
+use piecelog_service::service_clock::ServiceClock;
 use tokio::time::{Instant, sleep};
 
 use super::LogGroup;
 use super::delegations::DelegationTimers;
 use super::leases::{ActiveLeases, load_active_leases};
-use super::service_clock::ServiceClock;
 
 /// How often the leader checks whether the clock must advance.
 pub(super) const CLOCK_POLL_INTERVAL: Duration = Duration::from_millis(50);

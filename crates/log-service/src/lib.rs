@@ -27,7 +27,6 @@ mod query_threads;
 mod quotas;
 mod reconciliation;
 mod sealing;
-mod service_clock;
 mod stale_reads;
 mod tree_holds;
 

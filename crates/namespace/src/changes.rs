@@ -169,8 +169,9 @@ impl Namespace {
             NamespaceChange::RestoreFile { file, target } => {
                 return self.begin_restoration(request_id, file, target, options, context);
             }
-            NamespaceChange::EmptyTrash { removals, .. } => {
+            NamespaceChange::EmptyTrash { path, removals } => {
                 self.purge_files(&removals)?;
+                self.trash.names.discard_records(path.as_str());
                 self.tree.get_existing_inode(InodeId::ROOT).into()
             }
             NamespaceChange::SetTrashPolicy { location, policy, .. } => {
@@ -209,6 +210,7 @@ impl Namespace {
         context: ChangeContext,
     ) -> AppliedChange {
         self.record_moves(&[(source, target)]);
+        self.record_removed_name(target, context);
         let (inode, entry, replaced) = self.tree.rename_inode(source, target, context);
         self.record_new_path(inode, context);
         let unlinked_file =
@@ -226,6 +228,7 @@ impl Namespace {
     }
 
     fn remove_entry(&mut self, location: &Location, context: ChangeContext) -> AppliedChange {
+        self.record_removed_name(location, context);
         let (inode, entry) = self.tree.remove_entry(location, context);
         self.forget_backup(&inode);
         let unlinked_file = self.record_lost_entry(inode, &entry, context);

@@ -6,7 +6,7 @@
 
 use piecelog_proto::cluster::{ClusterMap, compute_majority};
 use piecelog_proto::namespace::{ChangeOptions, EntryKind, Inode, Location, NamespaceChange};
-use piecelog_proto::{FileId, FileKey, GroupId, InodeId, Result, Version, require};
+use piecelog_proto::{ErrorKind, FileId, FileKey, GroupId, InodeId, Result, Version, require};
 use serde::{Deserialize, Serialize};
 
 use crate::permissions::check_permission;
@@ -73,6 +73,11 @@ impl Namespace {
         let Creation { request_id, location, options, .. } = &creation;
         let context = context.with_options(options);
         self.pending_locations.remove(location);
+        let has_lost_error = result.as_ref().is_err_and(|error| error.kind == ErrorKind::Conflict);
+        if has_lost_error && creation.clone_source.is_some() && context.feature_level >= 5 {
+            // Without a result, the request is applied again with another file ID.
+            return self.delete_files([file]);
+        }
         if self.tree.is_outdated_account(location, creation.account, context) {
             // Without a result, the request is applied again.
             return self.delete_files([file]);

@@ -153,7 +153,7 @@ impl Holds {
             .collect()
     }
 
-    fn is_held(&self, file: FileKey) -> bool {
+    pub(super) fn is_held(&self, file: FileKey) -> bool {
         self.by_holder.values().any(|held| held.has_file(file))
     }
 }

@@ -61,7 +61,7 @@ use self::results::RecentResults;
 pub use self::snapshot::{NamespaceChunk, split_into_chunks};
 use self::spare_files::SpareFiles;
 pub use self::spare_files::{SPARE_FILE_TTL_MS, SpareOrder};
-pub use self::trash::{RemovedFile, Restoration, Trash};
+pub use self::trash::{NameRecord, RemovedFile, Restoration, Trash};
 use self::tree::ChangeContext;
 pub use self::tree::{AssignmentResult, DirectoryTree, InodeRecord, ScopedTree};
 pub use self::tree_removals::TreeRemoval;
@@ -96,6 +96,9 @@ pub enum NamespaceCommand {
     /// Reports that the caches have seen the removal of the file of an [`Intent::Release`].
     FinishRelease {
         file: FileKey,
+        /// The answer to [`Namespace::build_release_request`]. Below feature level 5, it is absent.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        is_kept: Option<bool>,
     },
     ExpireSpareFiles {
         unix_ms: u64,
@@ -194,7 +197,8 @@ pub enum Intent {
         tag_revision: u64,
     },
     /// Waits until every cache has seen the removal of the file. A client that has opened the file
-    /// through its cache sends its hold before it acknowledges that.
+    /// through its cache sends its hold before it acknowledges that. From feature level 5, it then
+    /// tells the log group of a held file about the removal.
     Release,
 }
 
@@ -333,13 +337,8 @@ impl Namespace {
                 self.finish_creation(file, result, begin_command(unix_ms));
             }
             NamespaceCommand::FinishDeletion { file } => drop(self.intents.remove(&file)),
-            NamespaceCommand::FinishRelease { file } => {
-                if self.intents.get(&file) == Some(&Intent::Release) {
-                    self.intents.remove(&file);
-                    if !self.holds.retain_file(file) {
-                        self.delete_files([file]);
-                    }
-                }
+            NamespaceCommand::FinishRelease { file, is_kept } => {
+                self.finish_release(file, is_kept, feature_level);
             }
             NamespaceCommand::ExpireSpareFiles { unix_ms } => self.expire_spare_files(unix_ms),
             NamespaceCommand::OpenCache(cache) => drop(self.caches.insert(cache)),
@@ -399,7 +398,8 @@ impl Namespace {
 
     /// Deletes a file that has lost its entry, unless it is held.
     fn release_file(&mut self, file: FileKey, context: ChangeContext) {
-        if !self.caches.is_empty() || context.author.is_some() {
+        let needs_request = context.feature_level >= 5 && self.holds.is_held(file);
+        if !self.caches.is_empty() || context.author.is_some() || needs_request {
             self.intents.insert(file, Intent::Release);
         } else if !self.holds.retain_file(file) {
             return self.delete_files([file]);

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::directory_tags::ChunkId;
 use crate::legacy::LegacyChunk;
-use crate::{AppliedChange, Chunk, InodeRecord, Namespace, RemovedFile, StoredTree};
+use crate::{AppliedChange, Chunk, InodeRecord, NameRecord, Namespace, RemovedFile, StoredTree};
 
 const ITEMS_PER_CHUNK: usize = 8192;
 /// The details of one inode can have 68 KiB, and an item of the directory tags about twice that.
@@ -34,6 +34,8 @@ pub enum NamespaceChunk {
     AuditRecords(Vec<(u64, Arc<AuditRecord>)>),
     DiscardedAuditTime(u64),
     RemovedFiles(Vec<(FileKey, Arc<RemovedFile>)>),
+    /// Exists only from feature level 5.
+    RemovedNames(Vec<Arc<NameRecord>>),
 }
 
 /// Splits the items of a collection into the chunks of a snapshot.
@@ -92,6 +94,9 @@ impl Namespace {
             DETAILS_PER_CHUNK,
             NamespaceChunk::RemovedFiles,
         ))
+        .chain(split_by_count(take(&mut self.trash.names).by_path, DETAILS_PER_CHUNK, |names| {
+            NamespaceChunk::RemovedNames(names.into_iter().map(|(_, record)| record).collect())
+        }))
         .chain(split_into_chunks(replaced_files.backups, NamespaceChunk::Backups))
         .chain(split_by_count(trees, DETAILS_PER_CHUNK, NamespaceChunk::TaggedTrees))
         .chain(split_by_count(
@@ -131,6 +136,9 @@ impl Namespace {
             }
             NamespaceChunk::RemovedFiles(files) => {
                 files.into_iter().for_each(|(file, record)| self.trash.insert_file(file, record));
+            }
+            NamespaceChunk::RemovedNames(records) => {
+                records.into_iter().for_each(|record| self.trash.names.insert_record(record));
             }
             NamespaceChunk::Legacy(chunk) => self.restore_legacy_chunk(chunk),
         }

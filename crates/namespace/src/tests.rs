@@ -92,7 +92,16 @@ impl Fixture {
     fn complete_request(&mut self, request: &ChangeNamespace) -> Result<EntryKind, ErrorKind> {
         loop {
             match self.send_request(request) {
-                Ok(ChangeProgress::Applied(applied)) => return Ok(applied.inode.kind),
+                Ok(ChangeProgress::Applied(applied)) => {
+                    if let Some(file) = applied.unlinked_file
+                        && let Some(request) = self.namespace.build_release_request(file)
+                        && self.namespace.caches.is_empty()
+                    {
+                        let is_kept = Some(request.keeps_untagged);
+                        self.apply_command(NamespaceCommand::FinishRelease { file, is_kept });
+                    }
+                    return Ok(applied.inode.kind);
+                }
                 Ok(ChangeProgress::Pending { file }) => {
                     self.finish_creation(file, Ok(()));
                     // Below feature level 4, a repetition does not get the result.

@@ -3,6 +3,7 @@
 //! Each such file gets a record, and is *undecided*. Once no hold keeps it, an [`Intent::Trash`]
 //! takes the place of its deletion, and either deletes the file or gives the record a deadline.
 
+mod removed_names;
 mod restoration;
 
 use std::ops::Bound;
@@ -19,6 +20,8 @@ use piecelog_proto::trash::{
 use piecelog_proto::{FileId, FileKey, GroupId, InodeId, Result, require};
 use serde::{Deserialize, Serialize};
 
+pub use self::removed_names::NameRecord;
+use self::removed_names::RemovedNames;
 pub use self::restoration::Restoration;
 use crate::tree::{ChangeContext, require_directory};
 use crate::{Intent, Namespace};
@@ -37,6 +40,9 @@ pub struct Trash {
     paths: OrdSet<(Arc<str>, FileKey)>,
     #[serde(skip)]
     deadlines: OrdSet<(u64, FileKey)>,
+    /// A snapshot stores them separately, in chunks.
+    #[serde(skip)]
+    pub(crate) names: RemovedNames,
     pub(crate) policies: OrdMap<InodeId, TrashPolicy>,
     /// A sum of monotonic time that leaders have measured, so no wall clock expires a file early.
     clock_ms: u64,
@@ -60,14 +66,16 @@ pub struct RemovedFile {
 impl Trash {
     /// Returns the time on the clock of the trash until [`Namespace::expire_trash`] has work.
     pub fn find_expiry_delay(&self) -> Option<Duration> {
-        let &(deadline_ms, _) = self.deadlines.get_min()?;
+        let file_deadline_ms = self.deadlines.get_min().map(|&(deadline_ms, _)| deadline_ms);
+        let deadline_ms =
+            file_deadline_ms.into_iter().chain(self.names.find_first_deadline_ms()).min()?;
         Some(Duration::from_millis(deadline_ms.saturating_sub(self.clock_ms)))
     }
 
     /// Returns a page whose entries lack their summaries. It includes the undecided files.
     pub fn list_entries(
         &self,
-        ListTrash { path, start_after }: &ListTrash,
+        ListTrash { path, start_after, .. }: &ListTrash,
         mut is_visible: impl FnMut(FileKey) -> bool,
     ) -> TrashPage {
         let prefix = path.as_str().trim_end_matches('/');
@@ -84,7 +92,7 @@ impl Trash {
             entries: keys.iter().map(|&&(_, file)| self.describe_file(file)).collect(),
             next_start: (keys.get(MAX_TRASH_PAGE_LENGTH - 1))
                 .map(|(path, file)| (path.to_string(), *file)),
-            has_hidden_files: false,
+            ..Default::default()
         }
     }
 
@@ -106,6 +114,7 @@ impl Trash {
         for (file, record) in &self.files {
             digest.add_record("trash", (file.id, &record.path, record.deadline_ms));
         }
+        self.names.add_to_digest(digest);
     }
 
     fn describe_file(&self, file: FileKey) -> TrashEntry {
@@ -158,6 +167,16 @@ impl Namespace {
         directories.find_map(|id| self.trash.policies.get(&id)).copied().unwrap_or_default()
     }
 
+    /// Returns the policy for the file `id` at the removal of its last `entry`. The policy of each of its
+    /// recorded names also protects it.
+    fn find_file_policy(&self, id: InodeId, entry: &EntryKey) -> TrashPolicy {
+        let policy = self.find_trash_policy(entry.directory);
+        self.trash.names.iter_policies(id).fold(policy, |policy, other| TrashPolicy {
+            retention: policy.retention.max(other.retention),
+            all_files: policy.all_files || other.all_files,
+        })
+    }
+
     pub(crate) fn set_trash_policy(
         &mut self,
         location: &Location,
@@ -181,7 +200,7 @@ impl Namespace {
         entry: &EntryKey,
         context: ChangeContext,
     ) {
-        let mut policy = self.find_trash_policy(entry.directory);
+        let mut policy = self.find_file_policy(file.id.into(), entry);
         if context.is_legacy() || policy.retention.is_zero() {
             return;
         }
@@ -232,10 +251,46 @@ impl Namespace {
 
     /// Returns the intent that replaces the deletion of `file`, if it has a record.
     pub(crate) fn build_trash_intent(&self, file: FileKey) -> Option<Intent> {
-        let record = self.trash.files.get(&file)?;
-        let (keeps_untagged, is_replaced) = (!record.needs_tag(), record.is_replaced);
-        let revision = self.tree.get_revision();
-        Some(Intent::Trash(TrashHistory { file, revision, keeps_untagged, is_replaced }))
+        let is_recorded = self.trash.files.contains_key(&file);
+        is_recorded.then(|| Intent::Trash(self.build_trash_request(file, false)))
+    }
+
+    /// Returns the request that must precede the end of the [`Intent::Release`] of a held file.
+    pub fn build_release_request(&self, file: FileKey) -> Option<TrashHistory> {
+        let is_released = self.intents.get(&file) == Some(&Intent::Release);
+        (is_released && self.holds.is_held(file)).then(|| self.build_trash_request(file, true))
+    }
+
+    fn build_trash_request(&self, file: FileKey, is_held: bool) -> TrashHistory {
+        let record = self.trash.files.get(&file);
+        TrashHistory {
+            file,
+            revision: self.tree.get_revision(),
+            keeps_untagged: record.is_some_and(|record| !record.needs_tag()),
+            is_replaced: record.is_some_and(|record| record.is_replaced),
+            is_held,
+        }
+    }
+
+    /// From feature level 5, the intent of a held file stays until `is_kept` has the answer to
+    /// [`Self::build_release_request`], because a hold may have arrived since the leader's check.
+    pub(crate) fn finish_release(
+        &mut self,
+        file: FileKey,
+        is_kept: Option<bool>,
+        feature_level: u32,
+    ) {
+        let needs_answer = feature_level >= 5 && is_kept.is_none() && self.holds.is_held(file);
+        if self.intents.get(&file) != Some(&Intent::Release) || needs_answer {
+            return;
+        }
+        self.intents.remove(&file);
+        if is_kept == Some(true) && self.trash.files.contains_key(&file) {
+            self.trash.update_file(file, |record| record.policy.all_files = true);
+        }
+        if !self.holds.retain_file(file) {
+            self.delete_files([file]);
+        }
     }
 
     pub(crate) fn finish_trashing(&mut self, request: TrashHistory, is_kept: bool) {
@@ -256,6 +311,7 @@ impl Namespace {
     pub(crate) fn expire_trash(&mut self, elapsed: Duration) {
         let clock_ms = self.trash.clock_ms + elapsed.as_millis() as u64;
         self.trash.clock_ms = clock_ms;
+        self.trash.names.expire_records(clock_ms);
         let deadlines = self.trash.deadlines.iter().copied();
         let deadlines = deadlines.take_while(|&(deadline_ms, _)| deadline_ms <= clock_ms);
         for (deadline_ms, file) in Vec::from_iter(deadlines.take(MAX_TRASH_PAGE_LENGTH)) {
@@ -264,9 +320,7 @@ impl Namespace {
                 continue;
             }
             self.trash.update_file(file, |record| {
-                let retention_ms = record.policy.retention.as_nanos().div_ceil(1_000_000);
-                let retention_ms = retention_ms.try_into().unwrap_or(u64::MAX);
-                record.deadline_ms = Some(clock_ms.saturating_add(retention_ms));
+                record.deadline_ms = Some(compute_deadline_ms(record.policy, clock_ms));
             });
         }
     }
@@ -298,4 +352,9 @@ impl Namespace {
             self.delete_files([file]);
         }
     }
+}
+
+fn compute_deadline_ms(policy: TrashPolicy, clock_ms: u64) -> u64 {
+    let retention_ms = policy.retention.as_nanos().div_ceil(1_000_000);
+    clock_ms.saturating_add(retention_ms.try_into().unwrap_or(u64::MAX))
 }

@@ -33,7 +33,7 @@ pub(crate) use self::attributes::SETGID_BIT;
 pub(crate) use self::changes::ChangeContext;
 pub use self::quotas::AssignmentResult;
 use self::quotas::Quotas;
-use self::resolution::Resolution;
+pub(crate) use self::resolution::Resolution;
 pub(crate) use self::resolution::{Expansion, MAX_FOLLOWED_LINK_COUNT, join_names};
 use self::scoped::FormerEntry;
 pub use self::scoped::ScopedTree;

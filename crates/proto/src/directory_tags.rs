@@ -130,6 +130,12 @@ pub enum TagChange {
     Remove {
         name: String,
     },
+    /// Ends the `Add` that has the same request ID. Its attempt fails with `Unavailable` if it still
+    /// lacks a rank. It needs format version 5.
+    Withdraw,
+    /// Fails with `Fenced` the attempts of the base of the location, and of the directories at or below
+    /// the location, if the caller may change their tags. It returns version 0, and needs format version 5.
+    Fence,
 }
 
 /// Lists tags by version. A page with fewer than [`crate::publication::MAX_PAGE_ITEMS`] is the last.

@@ -68,6 +68,9 @@ pub struct OpenLease {
     /// For how long the client repeats a request. After the end of the lease, the group keeps its
     /// results for this long, but for at least 15 minutes and at most 24 hours (I2).
     pub retry_timeout: Duration,
+    /// From format version 5, the lease then cannot change a removed file that only holds keep.
+    #[serde(default)]
+    pub needs_linked_files: bool,
 }
 
 /// Restarts the timeout of a lease. It is logged if `settled` is not empty, or if the lease has had

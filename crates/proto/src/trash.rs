@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::namespace::Location;
+use crate::namespace::{EntryKind, Location, Owner};
 use crate::path::StorePath;
 use crate::{FileId, FileKey, GroupId, InodeId, define_methods};
 
@@ -22,6 +22,8 @@ define_methods! {
 
 /// The most files in one request or response about the trash.
 pub const MAX_TRASH_PAGE_LENGTH: usize = 256;
+/// The most [`RemovedName`]s that one command discards.
+pub const MAX_DISCARDED_NAME_COUNT: usize = 1024;
 
 /// The policy of the nearest directory that has one applies to a file at its removal.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -50,16 +52,34 @@ pub struct ListTrash {
     pub path: StorePath,
     /// The [`TrashPage::next_start`] of the previous page.
     pub start_after: Option<(String, FileKey)>,
+    /// Whether the page has `names` instead of `entries`. It needs format version 5.
+    #[serde(default)]
+    pub lists_names: bool,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct TrashPage {
     /// Ordered by path. A page before the last may be empty.
     pub entries: Vec<TrashEntry>,
     pub next_start: Option<(String, FileKey)>,
-    /// Whether the page omits files because the token's user may not search a directory at or below the path.
+    /// Whether the page omits files because the token's user may not search or list a directory at or below the path.
     #[serde(default)]
     pub has_hidden_files: bool,
+    /// Ordered by path.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub names: Vec<RemovedName>,
+}
+
+/// The last removed entry of a path, among those that are no file or were one of several hard links.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RemovedName {
+    pub path: String,
+    /// The revision of the namespace at the removal.
+    pub revision: u64,
+    pub kind: EntryKind,
+    pub link_target: Option<String>,
+    /// The mode and the owner of the entry, and then of each directory on `path`, from the innermost.
+    pub attributes: Vec<(u16, Option<Owner>)>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -93,6 +113,11 @@ pub struct TrashHistory {
     /// Below feature level 5, it is never set.
     #[serde(default)]
     pub is_replaced: bool,
+    /// Whether a hold keeps the file. The request then only returns whether the trash would keep it.
+    /// Leases with `needs_linked_files` can no longer change the file, unless it is kept and replaced.
+    /// Below feature level 5, it is never set.
+    #[serde(default)]
+    pub is_held: bool,
 }
 
 /// Reverses [`TrashHistory`], under the same rule for `revision`, which it also records as a rename.

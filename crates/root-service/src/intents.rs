@@ -194,7 +194,14 @@ async fn execute_intent(
         }
         Intent::Release => {
             service.wait_for_caches(|_| vec![file.id.into()]).await?;
-            NamespaceCommand::FinishRelease { file }
+            let request =
+                service.read_namespace(|namespace| namespace.build_release_request(file))?;
+            let has_format = replica.read_state().membership.map.has_format_version(5);
+            let is_kept = match request.filter(|_| has_format) {
+                Some(request) => Some(context.call_group(file.group, &request).await?),
+                None => None,
+            };
+            NamespaceCommand::FinishRelease { file, is_kept }
         }
         Intent::Trash(request) => {
             if !request.keeps_untagged {

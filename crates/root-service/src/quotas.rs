@@ -78,10 +78,13 @@ impl RootService {
         peer: Arc<Peer>,
     ) -> Result<Vec<QuotaStatus>, RpcError> {
         let tree = self.query_latest(|state| state.namespace.tree.clone()).await?;
-        restricted_queries::look_up(&tree, &request.location, &peer)?;
+        let top = restricted_queries::look_up(&tree, &request.location, &peer)?.inode.id;
         let mut quotas = tree.list_quotas(&request)?;
         quotas.retain(|quota| {
             restricted_queries::look_up(&tree, &quota.directory.into(), &peer).is_ok()
+                && peer.get_scope().is_none_or(|scope| {
+                    tree.restrict(scope).may_discover_directory(top, quota.directory)
+                })
         });
         if quotas.is_empty() {
             return Ok(quotas);

@@ -15,6 +15,7 @@ use piecelog_proto::directory_tags::{
 };
 use piecelog_proto::{FileKey, GroupId, InodeId, Result, RpcError, Version, format_error};
 use piecelog_raft::Replica;
+use piecelog_service::service_clock::ServiceClock;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
@@ -29,14 +30,15 @@ const COMMAND_BYTES: usize = 256 << 10;
 const HOLD_TIMEOUT: Duration = Duration::from_secs(30);
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 const TICK_INTERVAL: Duration = Duration::from_millis(250);
+const CLOCK_POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// While anything can expire, the clock is logged this often, so a failover loses no more time.
 const CLOCK_INTERVAL_MS: u64 = 10_000;
 
 /// The leader's unreplicated state.
 #[derive(Default)]
 pub(super) struct TagLeader {
-    /// A term, with the replicated clock and the time at its start.
-    clock: Mutex<Option<(u64, u64, Instant)>>,
+    /// A term, with its continuation of the replicated clock. It also measures the time of the trash.
+    clock: Mutex<Option<(u64, ServiceClock)>>,
     /// The running drafts by version. Each exists from the instant that it records.
     captures: Mutex<BTreeMap<Version, TreeCapture>>,
     /// By request ID.
@@ -56,6 +58,7 @@ impl Drop for CaptureGuard<'_> {
 impl RootService {
     pub(super) async fn lead_directory_tags(&self, replica: &Replica<RootMachine>, term: u64) {
         tokio::join!(
+            self.run_service_clock(),
             self.drive_attempts(replica, term),
             self.expire_directory_tags(replica, term),
             self.release_ended_trees(replica)
@@ -63,13 +66,25 @@ impl RootService {
     }
 
     pub(super) fn read_tag_clock_ms(&self) -> Result<u64, RpcError> {
+        self.update_clock(|clock| clock.read_time().as_millis() as u64)
+    }
+
+    async fn run_service_clock(&self) {
+        loop {
+            let _ = self.read_tag_clock_ms();
+            sleep(CLOCK_POLL_INTERVAL).await;
+        }
+    }
+
+    fn update_clock<T>(&self, update: impl FnOnce(&mut ServiceClock) -> T) -> Result<T, RpcError> {
         let replica = self.get_leading_replica()?;
         let term = replica.get_leadership().term;
         let clock_ms = replica.read_state().namespace.directory_tags.get_clock_ms();
         let mut clock = self.tag_leader.clock.lock();
         clock.take_if(|&mut (other_term, ..)| other_term != term);
-        let (_, start_ms, start_time) = *clock.get_or_insert((term, clock_ms, Instant::now()));
-        Ok(start_ms + start_time.elapsed().as_millis() as u64)
+        let (_, clock) = clock.get_or_insert_with(|| (term, ServiceClock::new(clock_ms)));
+        clock.record_applied_time(clock_ms);
+        Ok(update(clock))
     }
 
     pub(super) async fn execute_tag_command(
@@ -77,8 +92,8 @@ impl RootService {
         term: u64,
         command: TagCommand,
     ) -> Result<(), RpcError> {
-        let (clock_ms, unix_ms) =
-            (self.read_tag_clock_ms()?, self.context.environment.get_unix_ms());
+        let clock_ms = self.update_clock(ServiceClock::begin_proposal)?;
+        let unix_ms = self.context.environment.get_unix_ms();
         let command =
             RootCommand::Namespace(NamespaceCommand::DirectoryTag { command, clock_ms, unix_ms });
         self.get_replica()?.execute_in_term(term, command).await?.map(drop)
@@ -244,6 +259,10 @@ impl RootService {
                 && self.execute_tag_command(term, TagCommand::Expire).await.is_ok()
             {
                 continue;
+            }
+            // The clock stops after a failed proposal, until a later one is applied.
+            if self.update_clock(|clock| clock.has_unapplied_proposal()) == Ok(true) {
+                let _ = self.execute_tag_command(term, TagCommand::Expire).await;
             }
             let attempts = Vec::from_iter(
                 tags.attempts().iter().filter(|(_, attempt)| !attempt.has_all_ranks()),

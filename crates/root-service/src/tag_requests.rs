@@ -10,7 +10,7 @@ use piecelog_proto::directory_tags::{
 };
 use piecelog_proto::namespace::Location;
 use piecelog_proto::publication::{MAX_POLL_TIMEOUT, NewTag, validate_tag_name};
-use piecelog_proto::{ErrorKind, Result, RpcError, Version, format_error};
+use piecelog_proto::{ErrorKind, Result, RpcError, Version, format_error, require};
 use piecelog_rpc::{Peer, Router};
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -37,16 +37,22 @@ impl RootService {
     ) -> Result<Option<Version>, RpcError> {
         request.caller = peer.get_caller().cloned();
         let ChangeDirectoryTag { request_id, known_result_count, location, .. } = request.clone();
-        let (TagChange::Add { tag: NewTag { name, .. }, .. } | TagChange::Remove { name }) =
-            &request.change;
-        validate_tag_name(name)?;
+        match &request.change {
+            TagChange::Add { tag: NewTag { name, .. }, .. } | TagChange::Remove { name } => {
+                validate_tag_name(name)?
+            }
+            change @ (TagChange::Withdraw | TagChange::Fence) => require!(
+                self.get_applied_map()?.has_format_version(5),
+                "the change {change:?} needs format version 5"
+            ),
+        }
         let term = self.get_leading_replica()?.get_leadership().term;
         // A rank must poll several times within the lease timeout.
         let lease_timeout = self.context.cluster_router.get_enforced_lease_timeout();
         let deadline =
             Instant::now() + request.poll_timeout.min(MAX_POLL_TIMEOUT).min(lease_timeout / 4);
         let is_pending = |namespace: &Namespace| namespace.directory_tags.is_pending(request_id);
-        if self.read_namespace(is_pending)? {
+        if self.read_namespace(is_pending)? && !matches!(request.change, TagChange::Withdraw) {
             self.tag_leader.rank_timers.set_idle_time(request_id, Duration::ZERO);
         } else {
             self.execute_tag_command(term, TagCommand::Change(request.into())).await?;

@@ -12,7 +12,7 @@ use piecelog_proto::trash::{
 use piecelog_proto::{FileId, FileKey, GroupId, RpcError};
 use piecelog_raft::Replica;
 use piecelog_rpc::{Peer, Router};
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
 use super::machine::RootCommand;
 use super::{RootMachine, RootService, restricted_queries};
@@ -52,10 +52,13 @@ impl RootService {
             let trash = trash.clone();
             move || {
                 let mut scoped = peer.get_scope().map(|scope| tree.restrict(scope));
+                if request.lists_names {
+                    return (trash.list_names(&request, scoped), Vec::new());
+                }
                 let (depth, mut hidden_files) = (request.path.components().count(), Vec::new());
                 let page = trash.list_entries(&request, |file| {
                     let Some(tree) = &mut scoped else { return true };
-                    let is_visible = tree.get_file_permissions(file).is_visible;
+                    let is_visible = tree.is_removed_file_listed(file, depth);
                     let is_hidden = !is_visible && tree.may_search_former_path(file, depth);
                     hidden_files.extend(is_hidden.then_some(file));
                     is_visible
@@ -89,16 +92,18 @@ impl RootService {
         page.entries.retain_mut(|entry| {
             find_kept_summary(entry.removal.file).map(|summary| entry.summary = summary).is_some()
         });
-        page.has_hidden_files =
+        page.has_hidden_files |=
             hidden_files.into_iter().any(|file| find_kept_summary(file).is_some());
         Ok(page)
     }
 
     pub(super) async fn expire_trash(&self, replica: &Replica<RootMachine>, term: u64) {
-        // `start_time` follows the previous command, so no time counts twice.
-        let mut start_time = Instant::now();
+        // `start_ms` follows the previous command, so no time counts twice.
+        let mut start_ms = None;
         loop {
-            let elapsed = start_time.elapsed();
+            let elapsed = self.read_tag_clock_ms().map_or(Duration::ZERO, |now_ms| {
+                Duration::from_millis(now_ms.saturating_sub(*start_ms.get_or_insert(now_ms)))
+            });
             let delay = replica.read_state().namespace.trash.find_expiry_delay();
             // A long queue of deletions would delay the intents of creations.
             let has_backlog =
@@ -112,7 +117,7 @@ impl RootService {
                 if replica.execute_in_term(term, command).await.is_err() {
                     sleep(EXPIRY_CHECK_INTERVAL).await;
                 }
-                start_time = Instant::now();
+                start_ms = None;
             }
         }
     }

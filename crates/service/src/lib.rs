@@ -9,6 +9,7 @@ mod leadership;
 mod lease_confirmation;
 pub mod lease_timeout;
 pub mod log_activity;
+pub mod service_clock;
 
 pub use context::{CALL_TIMEOUT, NodeContext};
 pub use forwarded_calls::{ForwardableRequest, register_forwarding};

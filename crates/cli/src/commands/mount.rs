@@ -112,6 +112,7 @@ impl MountCommand {
                 timeout: options.timeout.unwrap_or(MAX_TIMEOUT),
                 max_concurrent_uploads: MAX_CONCURRENT_UPLOADS,
                 checks_modes: true,
+                writes_unlinked_files: true,
                 ..options.get_client_options()
             };
             let client = Client::new_unconnected(environment, access, client_options)?;

@@ -129,6 +129,7 @@ impl LeaseTable {
             client: self.options.name.clone(),
             secret,
             retry_timeout: self.options.timeout,
+            needs_linked_files: !self.options.writes_unlinked_files,
         };
         let id = self.router.call_group(group, &request, deadline).await?;
         let handle = LeaseHandle { id, secret };

@@ -7,13 +7,17 @@ use futures::{StreamExt, stream};
 use piecelog_proto::log::VersionSelector;
 use piecelog_proto::namespace::{
     AttributeChanges, ChangeOptions, EntryKind, ExtendedAttributeChange, Inode, Location,
-    NamespaceChange,
+    NamespaceChange, Owner,
 };
+use piecelog_proto::path::is_temporary_name;
 use piecelog_proto::{ErrorKind, Result, format_error};
 
 use super::MAX_CONCURRENT_REQUESTS;
 use super::live_tree::{Entries, ignore_absence};
 use crate::{Client, TaggedTree};
+
+const OWNER_WRITE_BIT: u16 = 0o200;
+const ROOT_OWNER: Owner = Owner { user_id: 0, group_id: 0 };
 
 impl TaggedTree {
     /// Creates `target_path` with the entries, links, modes and owners of this tree. No data is copied.
@@ -39,15 +43,24 @@ impl TaggedTree {
     /// It is not atomic: a failure after the first change gives `OutcomeUnknown`. It can be repeated.
     pub async fn restore(&self, fence: bool) -> Result<()> {
         let top = self.locate_live_top()?;
-        let live = self.client.walk_live_tree(&top).await?;
+        let live = self.client.walk_all_entries(&top).await?;
         let mut copy = TreeCopy::new(self, top, live).await?;
-        let result = match copy.apply_changes(fence).await {
-            Err(error) if error.kind == ErrorKind::QuotaExceeded => {
-                Box::pin(copy.shrink_and_apply_changes(fence)).await
-            }
-            result => result,
-        };
+        let result = Box::pin(copy.restore_tree(self, fence)).await;
         copy.describe_failure(result)
+    }
+
+    /// Returns the copy of the tagged directories above the top that no longer exist.
+    async fn plan_parents(&self) -> Result<TreeCopy<'_>> {
+        let (key, top_path, mut tagged) = (self.tag().key, self.top_path(), Entries::new());
+        for path in top_path.rmatch_indices('/').map(|(index, _)| &top_path[..index]) {
+            let location = Location::from_name(key.directory, path)?;
+            if ignore_absence(self.client.send_lookup(&location, None).await)?.is_some() {
+                break;
+            }
+            tagged.insert(path.into(), self.client.open_tree_entry(key, path).await?.top().clone());
+        }
+        let (client, top) = (&self.client, key.directory.into());
+        Ok(TreeCopy { client, top, tagged, live: Entries::new(), has_changed: false.into() })
     }
 }
 
@@ -74,6 +87,33 @@ impl<'a> TreeCopy<'a> {
         })
     }
 
+    async fn restore_tree(&mut self, tree: &TaggedTree, fence: bool) -> Result<()> {
+        let parents = tree.plan_parents().await?;
+        if fence {
+            self.client.fence_directory_tags(self.top.clone()).await?;
+        }
+        for (path, tagged) in &parents.tagged {
+            // A concurrent restore of another entry may create the same directory.
+            let location = parents.locate_path(path)?;
+            let change = NamespaceChange::CreateDirectory { location, exist_ok: true };
+            self.send_change(change, build_creation_options(&tagged.inode)).await?;
+        }
+        match self.apply_changes(fence).await {
+            Err(error) if error.kind == ErrorKind::QuotaExceeded => {
+                Box::pin(self.shrink_and_apply_changes(fence)).await?
+            }
+            result => result?,
+        }
+        for path in parents.tagged.keys().rev() {
+            parents.restore_directory(path).await?;
+        }
+        if fence {
+            // A surviving rank may have reported during the restore.
+            self.client.fence_directory_tags(self.top.clone()).await?;
+        }
+        Ok(())
+    }
+
     /// Fences the writers first, and removes last what no tagged entry needs the name of.
     async fn apply_changes(&self, fence: bool) -> Result<()> {
         let (kept_paths, missing_paths): (Vec<&str>, Vec<&str>) =
@@ -85,6 +125,13 @@ impl<'a> TreeCopy<'a> {
         }
         let get_first_path = |path: &str| first_paths[&self.tagged[path].inode.id];
         let is_first = |path: &&str| get_first_path(path) == *path;
+
+        // Without its temporary file, a writer or a clone can no longer publish anything.
+        let temporary_paths = self.live.keys().map(String::as_str).filter(|path| {
+            path.rsplit('/').next().is_some_and(is_temporary_name)
+                && self.live[*path].inode.get_file().is_some()
+        });
+        self.remove_entries(temporary_paths.collect()).await?;
 
         let restored_paths = Vec::from_iter(kept_paths.iter().copied().filter(is_first));
         run_for_paths(&restored_paths, |path| self.restore_entry(path, fence)).await?;
@@ -114,7 +161,7 @@ impl<'a> TreeCopy<'a> {
     /// Like [`Self::apply_changes`], but first frees everything that the tagged tree does not need, so
     /// that the usage of a quota then only grows to that of the tagged tree.
     async fn shrink_and_apply_changes(&mut self, fence: bool) -> Result<()> {
-        self.live = self.client.walk_live_tree(&self.top).await?;
+        self.live = self.client.walk_all_entries(&self.top).await?;
         let (mut kept_paths, obsolete_paths): (Vec<&str>, _) =
             self.live.keys().map(String::as_str).partition(|path| self.is_kept(path));
         let get_size =
@@ -122,7 +169,7 @@ impl<'a> TreeCopy<'a> {
         kept_paths.retain(|path| get_size(&self.tagged, path) <= get_size(&self.live, path));
         run_for_paths(&kept_paths, |path| self.restore_entry(path, fence)).await?;
         self.remove_entries(obsolete_paths).await?;
-        self.live = self.client.walk_live_tree(&self.top).await?;
+        self.live = self.client.walk_all_entries(&self.top).await?;
         self.apply_changes(fence).await
     }
 
@@ -151,27 +198,80 @@ impl<'a> TreeCopy<'a> {
         result.inspect(|_| self.has_changed.store(true, Ordering::Relaxed))
     }
 
+    /// If `operation` is denied, repeats it after making the entry `path` writable for its owner. The
+    /// caller must restore the mode of that entry later.
+    async fn run_with_write_permission<T, F: Future<Output = Result<T>>>(
+        &self,
+        path: &str,
+        operation: impl Fn() -> F,
+    ) -> Result<T> {
+        let denial = match operation().await {
+            Err(error) if error.kind == ErrorKind::PermissionDenied => error,
+            result => return result,
+        };
+        let inode = self.fetch_inode(path).await?;
+        if inode.mode & OWNER_WRITE_BIT != 0 {
+            // A concurrent operation in the same directory may have set it.
+            return operation().await;
+        }
+        let changes =
+            AttributeChanges { mode: Some(inode.mode | OWNER_WRITE_BIT), ..Default::default() };
+        match self.set_attributes(&inode, changes).await {
+            Err(error) if error.kind == ErrorKind::PermissionDenied => Err(denial),
+            Err(error) => Err(error),
+            Ok(()) => operation().await,
+        }
+    }
+
+    /// Sends a change that creates or removes the entry `path`.
+    async fn send_entry_change(
+        &self,
+        path: &str,
+        change: NamespaceChange,
+        options: ChangeOptions,
+    ) -> Result<Inode> {
+        let send_change = || self.send_change(change.clone(), options.clone());
+        match path.rsplit_once('/') {
+            _ if path.is_empty() => send_change().await,
+            Some((parent, _)) => self.run_with_write_permission(parent, send_change).await,
+            None => self.run_with_write_permission("", send_change).await,
+        }
+    }
+
+    async fn fetch_inode(&self, path: &str) -> Result<Inode> {
+        Ok(self.client.send_lookup(&self.locate_path(path)?.to_last_entry(), None).await?.inode)
+    }
+
+    async fn set_attributes(&self, inode: &Inode, changes: AttributeChanges) -> Result<()> {
+        let change = NamespaceChange::SetAttributes { location: inode.id.into(), changes };
+        self.send_change(change, Default::default()).await.map(drop)
+    }
+
     async fn restore_entry(&self, path: &str, fence: bool) -> Result<()> {
         let (tagged, live) = (&self.tagged[path], &self.live[path]);
+        let (is_unchanged, mut inode) = (live.content == tagged.content, live.inode);
         if let Some((key, version)) = tagged.get_file_version()
-            && (fence || live.content != tagged.content)
+            && (fence || !is_unchanged)
         {
-            self.client
-                .open_key(key)
-                .await?
-                .restore(VersionSelector::Number(version), fence)
-                .await?;
-            self.has_changed.store(true, Ordering::Relaxed);
+            let file = self.client.open_key(key).await?;
+            let restore_content = || file.restore(VersionSelector::Number(version), fence);
+            match self.run_with_write_permission(path, restore_content).await {
+                // No process with this token can write to the file either.
+                Err(error) if error.kind == ErrorKind::PermissionDenied && is_unchanged => {}
+                result => result.map(|_| self.has_changed.store(true, Ordering::Relaxed))?,
+            }
+            if inode.mode & OWNER_WRITE_BIT == 0 {
+                inode = self.fetch_inode(path).await?;
+            }
         }
         match tagged.inode.is_directory() {
             true => Ok(()),
-            false => self.restore_attributes(path, live.inode).await,
+            false => self.restore_attributes(path, inode).await,
         }
     }
 
     async fn restore_directory(&self, path: &str) -> Result<()> {
-        let inode = self.client.send_lookup(&self.locate_path(path)?, None).await?.inode;
-        self.restore_attributes(path, inode).await
+        self.restore_attributes(path, self.fetch_inode(path).await?).await
     }
 
     async fn remove_entries(&self, paths: Vec<&str>) -> Result<()> {
@@ -184,7 +284,7 @@ impl<'a> TreeCopy<'a> {
     async fn remove_entry(&self, path: &str) -> Result<()> {
         let change = NamespaceChange::Remove { location: self.locate_path(path)? };
         let options = ChangeOptions { trashes_untagged_file: true, ..Default::default() };
-        ignore_absence(self.send_change(change, options).await).map(drop)
+        ignore_absence(self.send_entry_change(path, change, options).await).map(drop)
     }
 
     async fn create_entry(&self, path: &str) -> Result<()> {
@@ -201,15 +301,8 @@ impl<'a> TreeCopy<'a> {
             }
             EntryKind::Special(kind) => NamespaceChange::CreateSpecial { location, kind },
         };
-        let owner_bits = if tagged.inode.is_directory() { 0o700 } else { 0 };
-        let (creation_mode, creation_owner) =
-            (Some(tagged.inode.mode | owner_bits), tagged.inode.owner);
-        let inode = self
-            .send_change(
-                change,
-                ChangeOptions { creation_mode, creation_owner, ..Default::default() },
-            )
-            .await?;
+        let inode =
+            self.send_entry_change(path, change, build_creation_options(&tagged.inode)).await?;
         match inode.is_directory() {
             true => Ok(()),
             false => self.restore_attributes(path, inode).await,
@@ -218,7 +311,7 @@ impl<'a> TreeCopy<'a> {
 
     async fn link_entry(&self, first_path: &str, path: &str) -> Result<()> {
         let (source, target) = (self.locate_path(first_path)?, self.locate_path(path)?);
-        self.send_change(NamespaceChange::Link { source, target }, Default::default())
+        self.send_entry_change(path, NamespaceChange::Link { source, target }, Default::default())
             .await
             .map(drop)
     }
@@ -243,25 +336,31 @@ impl<'a> TreeCopy<'a> {
             let change = ExtendedAttributeChange { name, value, ..Default::default() };
             let change =
                 NamespaceChange::SetExtendedAttribute { location: location.clone(), change };
-            inode = self.send_change(change, Default::default()).await?;
+            let send_change = || self.send_change(change.clone(), Default::default());
+            inode = self.run_with_write_permission(path, send_change).await?;
         }
-        let changes = AttributeChanges {
-            mode: Some(tagged.inode.mode).filter(|&mode| mode != inode.mode),
-            owner: tagged
-                .inode
-                .owner
-                .filter(|&owner| Some(owner) != inode.owner && self.is_kept(path)),
-            ..Default::default()
-        };
-        if changes != AttributeChanges::default() {
-            self.send_change(
-                NamespaceChange::SetAttributes { location, changes },
-                Default::default(),
-            )
-            .await?;
+        let Inode { mode, owner, .. } = tagged.inode;
+        let mode_change = AttributeChanges { mode: Some(mode), ..Default::default() };
+        if owner != inode.owner && self.is_kept(path) {
+            let (omits_root_owner, owner) = (owner.is_none(), owner.or(Some(ROOT_OWNER)));
+            let changes = AttributeChanges { owner, omits_root_owner, ..mode_change };
+            match self.set_attributes(&inode, changes).await {
+                // A user keeps an own entry that only root could give away, as when creating it.
+                Err(error) if error.kind == ErrorKind::PermissionDenied => {}
+                result => return result,
+            }
+        } else if mode == inode.mode {
+            return Ok(());
         }
-        Ok(())
+        self.set_attributes(&inode, mode_change).await
     }
+}
+
+/// A directory stays accessible to its owner until its entries exist.
+fn build_creation_options(inode: &Inode) -> ChangeOptions {
+    let owner_bits = if inode.is_directory() { 0o700 } else { 0 };
+    let (creation_mode, creation_owner) = (Some(inode.mode | owner_bits), inode.owner);
+    ChangeOptions { creation_mode, creation_owner, ..Default::default() }
 }
 
 fn group_by_depth(paths: Vec<&str>) -> BTreeMap<usize, Vec<&str>> {

@@ -17,6 +17,15 @@ pub(super) type Entries = BTreeMap<String, TaggedEntry>;
 impl Client {
     /// Like [`crate::TaggedTree::walk`], but not of one instant. It is empty if `top` does not exist.
     pub(super) async fn walk_live_tree(&self, top: &Location) -> Result<Entries> {
+        self.walk_entries(top, false).await
+    }
+
+    /// Like [`Self::walk_live_tree`], but with the entries that directory tags omit.
+    pub(super) async fn walk_all_entries(&self, top: &Location) -> Result<Entries> {
+        self.walk_entries(top, true).await
+    }
+
+    async fn walk_entries(&self, top: &Location, includes_unpublished: bool) -> Result<Entries> {
         let top = ignore_absence(self.send_lookup(top, None).await)?;
         let mut level = Vec::from_iter(top.map(|top| (String::new(), top.inode)));
         let mut entries = Entries::new();
@@ -31,9 +40,10 @@ impl Client {
             for (path, (entry, children)) in
                 visits?.into_iter().filter_map(|(path, visit)| Some((path, visit?)))
             {
-                level.extend(
-                    children.into_iter().map(|(name, inode)| (join_paths(&path, &name), inode)),
-                );
+                let children = children.into_iter().filter(|(name, inode)| {
+                    includes_unpublished || !is_unpublished_entry(name, inode.kind)
+                });
+                level.extend(children.map(|(name, inode)| (join_paths(&path, &name), inode)));
                 entries.insert(path, entry);
             }
         }
@@ -54,7 +64,6 @@ impl Client {
             entry.content = Some(TaggedContent { version, size, committed_unix_ms });
         } else if inode.is_directory() {
             children = self.list_inodes(&inode.id.into()).await?.entries;
-            children.retain(|(name, inode)| !is_unpublished_entry(name, inode.kind));
         }
         Ok((entry, children))
     }

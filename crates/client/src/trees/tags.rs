@@ -9,7 +9,7 @@ use piecelog_proto::directory_tags::{
 use piecelog_proto::log::VersionSelector;
 use piecelog_proto::namespace::{LinkPolicy, Location};
 use piecelog_proto::publication::{MAX_PAGE_ITEMS, NewTag, validate_tag_name};
-use piecelog_proto::{Error, ErrorKind, GroupId, Result, Version, format_error};
+use piecelog_proto::{Error, ErrorKind, GroupId, Result, RpcError, Version, format_error};
 use piecelog_rpc::CallError;
 use tokio::time::Instant;
 
@@ -249,6 +249,14 @@ impl Client {
         Ok(lookup.map(|lookup| TaggedTree::new(self.clone(), lookup)))
     }
 
+    /// Fails the unfinished tags that could record the entries at `location`. See [`TagChange::Fence`].
+    pub(super) async fn fence_directory_tags(&self, location: Location) -> Result<()> {
+        if self.router().get_map().has_format_version(5) {
+            self.change_directory_tag(location, TagChange::Fence, Duration::ZERO).await?;
+        }
+        Ok(())
+    }
+
     /// The change may wait for other ranks for `wait_timeout`, in addition to the timeout of the client.
     async fn change_directory_tag(
         &self,
@@ -267,8 +275,14 @@ impl Client {
             poll_timeout: session.get_poll_timeout(),
         };
         let (mut may_have_applied, end_time) = (false, start_deadline + wait_timeout);
+        let is_collective = matches!(request.change, TagChange::Add { rank_count: 2.., .. });
+        let mut guard = DirectoryRankGuard(is_collective.then_some((self, &request)));
         loop {
-            let failure = match session.router.poll_group(GroupId::ROOT, &request, end_time).await {
+            let result = session.router.poll_group(GroupId::ROOT, &request, end_time).await;
+            if let Ok(Some(_)) | Err(CallError { error: RpcError::Failed(_), .. }) = result {
+                guard.0 = None;
+            }
+            let failure = match result {
                 Ok(Some(version)) => return Ok(version),
                 Ok(None) => {
                     may_have_applied = true;
@@ -278,6 +292,25 @@ impl Client {
             };
             may_have_applied |= failure.may_have_applied;
             return Err(classify_failed_change(CallError { may_have_applied, ..failure }));
+        }
+    }
+}
+
+/// Withdraws the rank of a request that has no result yet when the guard is dropped.
+struct DirectoryRankGuard<'a>(Option<(&'a Client, &'a ChangeDirectoryTag)>);
+
+impl Drop for DirectoryRankGuard<'_> {
+    fn drop(&mut self) {
+        if let Some((client, request)) = self.0
+            && client.router().get_map().has_format_version(5)
+        {
+            let request = ChangeDirectoryTag { change: TagChange::Withdraw, ..request.clone() };
+            let session = client.session.clone();
+            // After a failure, the rank ends with the lease timeout.
+            let withdraw = async move {
+                session.router.poll_group(GroupId::ROOT, &request, session.compute_deadline()).await
+            };
+            client.session.environment.spawn(withdraw).detach();
         }
     }
 }

@@ -4,7 +4,7 @@ use std::borrow::Cow;
 
 use piecelog_proto::cluster::RetentionPolicy;
 use piecelog_proto::log::VersionSelector;
-use piecelog_proto::{FileId, Result, Version};
+use piecelog_proto::{FileId, Result, Version, format_error};
 use triomphe::Arc;
 
 use super::LogState;
@@ -20,7 +20,12 @@ impl LogState {
         retention: RetentionPolicy,
     ) -> Result<()> {
         if self.is_allocated(target) {
-            return self.get_file(target).map(drop);
+            return match self.get_file(target) {
+                Err(_) if self.context.has_feature_level(5) => {
+                    Err(format_error!(Conflict, "an earlier clone to file {target} has failed"))
+                }
+                result => result.map(drop),
+            };
         }
         let file = (self
             .get_readable_file(source, &VersionSelector::Number(version))

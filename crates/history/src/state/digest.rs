@@ -54,6 +54,9 @@ fn add_file(digest: &mut SetDigest, id: FileId, file: &File) {
     if file.trash_revision > 0 {
         digest.add_record("trash", (id, file.is_trashed, file.trash_revision));
     }
+    if file.is_unlinked {
+        digest.add_record("unlinked file", id);
+    }
     if file.trash_access != TrashAccess::Pinned {
         digest.add_record("trash access", (id, file.trash_access));
     }

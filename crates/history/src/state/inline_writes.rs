@@ -47,8 +47,9 @@ impl LogState {
             let (number, piece) = (context.packs.open_number, &mut record.pieces[0]);
             (piece.sequence, piece.length) = (Sequence(number), offsets.end);
             record.runs.iter_mut().for_each(|run| run.piece_offset += offsets.start);
-            let result = state
-                .update_file(commit.file.id, |file, context| file.apply_commit(&commit, context));
+            let result = state.change_file(&header, commit.file.id, |file, context| {
+                file.apply_commit(&commit, context)
+            });
             state.context.release_pack_reference(number, offsets);
             // A condition that is too costly for one command needs the steps of an uploaded write.
             Ok(result?

@@ -111,7 +111,9 @@ impl LogState {
     fn compare_file_state(&self, id: FileId, state: FileState) -> Option<bool> {
         let file = self.files.get(&id).filter(|file| !file.is_deleted)?;
         Some(match state {
-            FileState::Linked { account } => !file.is_trashed && file.versions.account == account,
+            FileState::Linked { account } => {
+                !file.is_trashed && !file.is_unlinked && file.versions.account == account
+            }
             FileState::Unlinked => !file.is_trashed,
             FileState::Trashed => file.is_trashed,
         })

@@ -16,7 +16,7 @@ use piecelog_proto::publication::{
 };
 use piecelog_proto::{FileId, FileKey, LeaseId, Result, RpcError, Sequence, Version, format_error};
 
-use super::{LogState, Timer};
+use super::{LogState, Timer, describe_absent_file};
 use crate::context::Context;
 use crate::file::{File, describe_lock_conflict};
 use crate::leases::{Resource, StoredResult};
@@ -54,10 +54,13 @@ impl LogState {
         secret: Option<LeaseSecret>,
         retry_timeout: Duration,
         caller: Option<Arc<Caller>>,
+        needs_linked_files: bool,
     ) -> Output {
         let renewal_ms = self.get_new_renewal_ms();
         let leases = &mut self.context.leases;
-        Output::Lease(leases.open_lease(client, secret, renewal_ms, retry_timeout, caller))
+        let id = leases.open_lease(client, secret, renewal_ms, retry_timeout, caller);
+        leases.get_mut(id).expect("the lease is open").needs_linked_files = needs_linked_files;
+        Output::Lease(id)
     }
 
     fn get_max_settled_ranges(&self) -> usize {
@@ -191,7 +194,24 @@ impl LogState {
         update: impl FnOnce(&mut File, &mut Context) -> Result<Output>,
     ) -> Response {
         self.execute_once(header, |state| {
-            state.update_file(file.id, update).map(StoredResult::Succeeded)
+            state.change_file(header, file.id, update).map(StoredResult::Succeeded)
+        })
+    }
+
+    /// Like [`Self::update_file`], for a change that would be lost with an unlinked file.
+    pub(super) fn change_file<T>(
+        &mut self,
+        header: &RequestHeader,
+        id: FileId,
+        update: impl FnOnce(&mut File, &mut Context) -> Result<T>,
+    ) -> Result<T> {
+        self.update_file(id, |file, context| {
+            if file.is_unlinked
+                && context.leases.get(header.lease.id).is_some_and(|lease| lease.needs_linked_files)
+            {
+                return Err(describe_absent_file(id));
+            }
+            update(file, context)
         })
     }
 
@@ -265,7 +285,7 @@ impl LogState {
 
     pub(super) fn join_collective_tag(&mut self, request: &JoinCollectiveTag) -> Response {
         self.execute_once(&request.header, |state| {
-            state.update_file(request.file.id, |file, context| {
+            state.change_file(&request.header, request.file.id, |file, context| {
                 file.join_collective_tag(request, context)
             })
         })

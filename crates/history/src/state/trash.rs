@@ -22,14 +22,18 @@ impl LogState {
     }
 
     pub(super) fn trash_file(&mut self, request: TrashHistory) -> Output {
-        let TrashHistory { file, revision, keeps_untagged, is_replaced } = request;
+        let TrashHistory { file, revision, keeps_untagged, is_replaced, is_held } = request;
         let stored = self.files.get(&file.id).filter(|file| !file.is_deleted);
         let is_kept = match stored {
             Some(stored) if revision <= stored.trash_revision => return Output::Exists(true),
             Some(stored) => keeps_untagged || !stored.tags.is_empty(),
             None => false,
         };
-        if is_kept {
+        if is_held {
+            if !(is_kept && is_replaced) {
+                self.update_stored_file(file.id, |file, _| file.is_unlinked = true);
+            }
+        } else if is_kept {
             self.move_to_trash(file.id, revision, is_replaced);
         } else {
             self.delete_files(file.id..=file.id);
@@ -64,6 +68,7 @@ impl LogState {
                 true => TrashAccess::Full,
             };
             (file.is_trashed, file.trash_revision) = (true, revision.max(file.trash_revision));
+            file.is_unlinked = false;
             file.versions.set_account(None, &mut context.accounts);
             if !is_replaced {
                 file.fail_waiting_requests(context);
@@ -74,6 +79,7 @@ impl LogState {
     pub(super) fn reveal_file(&mut self, id: FileId, revision: u64, account: Option<InodeId>) {
         self.update_stored_file(id, |file, context| {
             (file.is_trashed, file.trash_revision) = (false, revision.max(file.trash_revision));
+            file.is_unlinked = false;
             file.versions.set_account(account, &mut context.accounts);
         });
     }

@@ -83,6 +83,7 @@ impl Harness {
     /// Opens the lease that later requests use.
     pub fn open_lease(&mut self) -> LeaseId {
         let Ok(Output::Lease(lease)) = self.apply(Command::OpenLease {
+            needs_linked_files: false,
             caller: None,
             client: "test".into(),
             secret: None,

@@ -61,8 +61,13 @@ fn results_outlive_an_ended_lease_for_the_retry_timeout_of_its_client_up_to_a_da
     for (timeout_minutes, expected_minutes) in [(1, 15), (120, 120), (1_000_000, 24 * 60)] {
         let mut harness = Harness::default();
         let (client, retry_timeout) = (String::new(), Duration::from_mins(timeout_minutes));
-        let output =
-            harness.apply(Command::OpenLease { caller: None, client, secret: None, retry_timeout });
+        let output = harness.apply(Command::OpenLease {
+            needs_linked_files: false,
+            caller: None,
+            client,
+            secret: None,
+            retry_timeout,
+        });
         let Ok(Output::Lease(lease)) = output else { panic!("{output:?}") };
         harness.lease = lease;
         let commit = Command::Commit(create_append(&mut harness));
@@ -138,7 +143,8 @@ fn delayed_steps_cannot_resurrect_a_file() {
     };
     assert_eq!(get_error_kind(harness.apply(create_clone(1, 2))), ErrorKind::VersionNotFound);
     harness.write_range(0, 10);
-    assert_eq!(get_error_kind(harness.apply(create_clone(1, 2))), ErrorKind::NotFound);
+    assert_eq!(get_error_kind(harness.apply(create_clone(1, 2))), ErrorKind::Conflict);
+    assert_eq!(get_error_kind(harness.state.get_file_status(FileId(2))), ErrorKind::NotFound);
     assert_eq!(harness.apply(create_clone(1, 3)), Ok(Output::Done));
     for file in [FILE.id, FileId(4)] {
         harness.delete_file(file);
@@ -199,6 +205,7 @@ fn secret_of_a_lease_survives_a_snapshot() {
     let mut harness = Harness::default();
     let secret = LeaseSecret([1; 8]);
     let output = harness.apply(Command::OpenLease {
+        needs_linked_files: false,
         caller: None,
         client: "test".into(),
         secret: Some(secret),

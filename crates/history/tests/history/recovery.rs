@@ -113,8 +113,13 @@ fn a_recovery_at_level_4_is_reconciled_at_level_5() {
     for is_recovered in [false, true] {
         let mut harness = Harness::at_first_feature_level(Default::default());
         harness.apply(Command::RaiseFeatureLevel { level: 4 }).unwrap();
-        let request =
-            TrashHistory { file: FILE, revision: 1, keeps_untagged: true, is_replaced: false };
+        let request = TrashHistory {
+            file: FILE,
+            revision: 1,
+            keeps_untagged: true,
+            is_replaced: false,
+            is_held: false,
+        };
         harness.apply(Command::TrashFile(request)).unwrap();
         if is_recovered {
             harness.apply(Command::BeginEpoch(CounterSkip { unix_ms: 0, random: 7 })).unwrap();

@@ -367,6 +367,15 @@ impl Namespace {
         context: ChangeContext,
     ) -> Result<(), RpcError> {
         let request_id = request.request_id;
+        if matches!(request.change, TagChange::Withdraw) {
+            let attempts = self.directory_tags.attempts.iter();
+            let mut open_attempts = attempts.filter(|(_, attempt)| !attempt.has_all_ranks());
+            let attempt = open_attempts
+                .find(|(_, attempt)| attempt.requests.values().any(|&id| id == request_id));
+            if let Some((&id, _)) = attempt {
+                self.finish_attempt(id, Err(describe_withdrawal()), context);
+            }
+        }
         if !self.directory_tags.is_pending(request_id)
             && self.results.find_result_by_id(request_id, request.known_result_count)?.is_none()
             && let Some(result) = self.begin_tag_change(request, context).transpose()
@@ -382,6 +391,14 @@ impl Namespace {
         ChangeDirectoryTag { request_id, location, change, caller, .. }: ChangeDirectoryTag,
         context: ChangeContext,
     ) -> Result<Option<AppliedChange>> {
+        match change {
+            // The result makes a delayed `Add` fail.
+            TagChange::Withdraw => return Err(describe_withdrawal()),
+            TagChange::Fence => {
+                return Ok(Some(self.fence_attempts(&location, caller.as_deref(), context)));
+            }
+            TagChange::Add { .. } | TagChange::Remove { .. } => {}
+        }
         if let Some(scope) = caller.as_ref().and_then(|caller| caller.scope.as_ref()) {
             self.tree.restrict(scope).check_tags(&location, true)?;
             if context.feature_level >= 5 {
@@ -424,7 +441,34 @@ impl Namespace {
                 tags.pending_requests.insert(request_id);
                 Ok(None)
             }
+            TagChange::Withdraw | TagChange::Fence => unreachable!("{change:?} has returned"),
         }
+    }
+
+    fn fence_attempts(
+        &mut self,
+        location: &Location,
+        caller: Option<&Caller>,
+        context: ChangeContext,
+    ) -> AppliedChange {
+        let tree = &self.tree;
+        let top = tree.get_entry_inode(location).ok().map(|inode| inode.id);
+        let mut scoped = caller.and_then(|caller| Some(tree.restrict(caller.scope.as_ref()?)));
+        let attempts = self.directory_tags.attempts.iter().filter(|(_, attempt)| {
+            let directory = attempt.directory;
+            (directory == location.base
+                || tree.iter_directories(directory).any(|id| Some(id) == top))
+                && scoped
+                    .as_mut()
+                    .is_none_or(|tree| tree.check_tags(&directory.into(), true).is_ok())
+        });
+        for id in Vec::from_iter(attempts.map(|(&id, _)| id)) {
+            let name = &self.directory_tags.attempts[&id].tag.name;
+            let error = format_error!(Fenced, "a restore has fenced the directory tag {name:?}");
+            self.finish_attempt(id, Err(error), context);
+        }
+        let inode = self.tree.get_existing_inode(InodeId::ROOT);
+        AppliedChange { tag_version: Some(Version(0)), ..inode.into() }
     }
 
     fn finish_attempt(&mut self, id: AttemptId, result: Result<Version>, context: ChangeContext) {
@@ -476,4 +520,8 @@ impl Namespace {
             }
         }
     }
+}
+
+fn describe_withdrawal() -> Error {
+    format_error!(Unavailable, "a rank of the collective tag has abandoned its call")
 }

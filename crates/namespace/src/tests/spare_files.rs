@@ -59,7 +59,10 @@ fn a_removed_file_waits_for_the_holds_of_the_caches() {
             ..Default::default()
         }));
         assert_eq!(fixture.list_deletions(), []);
-        fixture.apply_command(NamespaceCommand::FinishRelease { file });
+        fixture.apply_command(NamespaceCommand::FinishRelease { file, is_kept: None });
+        // A hold that the leader has not seen makes it repeat the intent, with a request to the log group.
+        assert_eq!(fixture.namespace.build_release_request(file).is_some(), is_held);
+        fixture.apply_command(NamespaceCommand::FinishRelease { file, is_kept: Some(false) });
         assert_eq!(fixture.list_deletions().is_empty(), is_held);
         fixture.apply_command(NamespaceCommand::ExpireHolder { holder: 1, silent_state: None });
         assert_eq!(fixture.list_deletions(), [file]);

@@ -85,7 +85,7 @@ impl Namespace {
         self.results.record_result(restoration.request_id, result.map(Into::into), context);
     }
 
-    /// At its former path, the file gets missing directories with their former modes and owners.
+    /// The missing directories that correspond to former ones get their modes and owners.
     fn link_restored_file(
         &mut self,
         file: FileKey,
@@ -99,11 +99,15 @@ impl Namespace {
         let record =
             self.trash.remove_file(file).expect("a file that is being restored has a record");
         let (inode, entry) = self.tree.link_at_location(file.id.into(), target, context);
-        if self.tree.build_path(&entry) == *record.path {
-            let directories = self.tree.iter_directories(entry.directory).take(created_count);
-            for (id, &(mode, owner)) in Vec::from_iter(directories.zip(&record.parents)) {
-                self.tree.update_inode(id, |inode| (inode.mode, inode.owner) = (mode, owner));
-            }
+        let former_count = match self.tree.build_path(&entry) == *record.path {
+            true => created_count,
+            false if context.feature_level >= 5 => options.former_directory_count,
+            false => 0,
+        };
+        let directories = self.tree.iter_directories(entry.directory);
+        let directories = directories.take(created_count.min(former_count));
+        for (id, &(mode, owner)) in Vec::from_iter(directories.zip(&record.parents)) {
+            self.tree.update_inode(id, |inode| (inode.mode, inode.owner) = (mode, owner));
         }
         // A running assignment may know the former path of the file.
         if self.tree.find_account(inode.id) != *account || self.tree.has_unassigned_inodes() {

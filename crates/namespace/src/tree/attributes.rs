@@ -44,6 +44,9 @@ impl DirectoryTree {
             inode.modified = changes.modified.unwrap_or(inode.modified);
             inode.accessed_unix_ns = changes.accessed_unix_ns.or(inode.accessed_unix_ns);
             inode.owner = changes.owner.or(inode.owner);
+            if changes.omits_root_owner && context.feature_level >= 5 {
+                inode.owner.take_if(|owner| *owner == DEFAULT_OWNER);
+            }
         });
         self.record_change_time(id, context);
         Ok(self.record_event(id, InodeChange::AttributesSet, context))

@@ -42,6 +42,11 @@ pub(crate) struct FormerParent {
 }
 
 impl FormerParent {
+    pub fn new(tree: &DirectoryTree, id: InodeId) -> Self {
+        let Inode { mode, owner, .. } = tree.get_existing_inode(id);
+        Self { id, mode, owner, has_access_acl: tree.get_access_acl(id).is_some() }
+    }
+
     /// The ACL is no longer known, and the mode alone could admit users that it refused. A directory
     /// that had one therefore admits only its owner.
     pub fn get_mode(&self) -> u16 {
@@ -66,17 +71,14 @@ pub struct ScopedTree<'a> {
 }
 
 impl DirectoryTree {
-    pub(super) fn build_former_entry(&self, entry: &EntryKey, feature_level: u32) -> FormerEntry {
+    pub(crate) fn build_former_entry(&self, entry: &EntryKey, feature_level: u32) -> FormerEntry {
         let parents = self.describe_parents(entry).filter(|_| feature_level >= 5).collect();
         FormerEntry { directory: entry.directory, path: self.build_path(entry), parents }
     }
 
     /// Iterates over the directories on the path of `entry`, from the innermost.
     pub(crate) fn describe_parents(&self, entry: &EntryKey) -> impl Iterator<Item = FormerParent> {
-        self.iter_directories(entry.directory).map(|id| {
-            let Inode { mode, owner, .. } = self.get_existing_inode(id);
-            FormerParent { id, mode, owner, has_access_acl: self.get_access_acl(id).is_some() }
-        })
+        self.iter_directories(entry.directory).map(|id| FormerParent::new(self, id))
     }
 
     fn get_access_acl(&self, id: InodeId) -> Option<&impl AsRef<[u8]>> {
@@ -146,13 +148,69 @@ impl<'a> ScopedTree<'a> {
     /// Returns whether the token could look up the first `depth` names of the former path of `file`,
     /// which lies in one of its paths.
     pub fn may_search_former_path(&mut self, file: FileKey, depth: usize) -> bool {
-        let tree = self.tree;
-        tree.former_entries.get(&InodeId::from(file.id)).is_some_and(
-            |FormerEntry { path, parents, .. }| {
-                self.locate_path(path.clone()) == Some(Position::Inside)
-                    && self.may_search_parents(&parents[parents.len().saturating_sub(depth)..])
-            },
-        )
+        let entry = self.tree.former_entries.get(&InodeId::from(file.id));
+        entry.is_some_and(|entry| self.may_search_former_entry(entry, depth))
+    }
+
+    pub(crate) fn may_search_former_entry(&mut self, entry: &FormerEntry, depth: usize) -> bool {
+        let FormerEntry { path, parents, .. } = entry;
+        self.locate_path(path.clone()) == Some(Position::Inside)
+            && self.may_search_parents(&parents[parents.len().saturating_sub(depth)..])
+    }
+
+    /// Returns whether the removed `file` appears in a listing of the first `depth` names of its path.
+    pub fn is_removed_file_listed(&mut self, file: FileKey, depth: usize) -> bool {
+        let id = InodeId::from(file.id);
+        let entry = self.tree.former_entries.get(&id).zip(self.tree.get_inode(&id.into()).ok());
+        entry.is_some_and(|(entry, inode)| self.is_former_entry_listed(entry, &inode, depth))
+    }
+
+    /// Unless its user owns `inode`, the token must be able to list each directory after the first
+    /// `depth` names, which it has given.
+    pub(crate) fn is_former_entry_listed(
+        &mut self,
+        entry: &FormerEntry,
+        inode: &Inode,
+        depth: usize,
+    ) -> bool {
+        let FormerEntry { directory, path, parents } = entry;
+        let count = path.matches('/').count().saturating_sub(depth);
+        self.locate_former_entry(entry, inode) == Some(Position::Inside)
+            && (self.is_owner(inode)
+                || match parents.is_empty() {
+                    true => self
+                        .may_list_directories(self.tree.iter_directories(*directory).take(count)),
+                    false => self.may_list_parents(&parents[..count.min(parents.len())]),
+                })
+    }
+
+    /// Returns whether the token could learn the path of the directory `id` from listings that start at
+    /// `top`. That holds if `id` is not below `top`, or belongs to the token's user.
+    pub fn may_discover_directory(&self, top: InodeId, id: InodeId) -> bool {
+        let parents = Vec::from_iter(self.tree.iter_directories(id).skip(1));
+        parents.iter().position(|&parent| parent == top).is_none_or(|index| {
+            self.is_owner(&self.tree.get_existing_inode(id))
+                || self.may_list_directories(parents[..=index].iter().copied())
+        })
+    }
+
+    fn may_list_directories(&self, mut ids: impl Iterator<Item = InodeId>) -> bool {
+        ids.all(|id| {
+            self.tree.get_inode(&id.into()).is_ok_and(|inode| self.has_permission(&inode, READ))
+        })
+    }
+
+    fn may_list_parents(&self, parents: &[FormerParent]) -> bool {
+        parents.iter().all(|parent| match self.tree.get_inode(&parent.id.into()) {
+            Ok(inode) => self.has_permission(&inode, READ),
+            Err(_) => self.has_former_permission(parent, READ),
+        })
+    }
+
+    fn has_former_permission(&self, parent: &FormerParent, permission: u16) -> bool {
+        let directory =
+            Inode { mode: parent.get_mode(), owner: parent.owner, ..Inode::new_root(0) };
+        check_mode(self.get_user(), &directory, None::<&[u8; 0]>, permission)
     }
 
     /// Returns what the token may learn of `event`. It judges each entry by its directory as it is now.
@@ -339,7 +397,11 @@ impl<'a> ScopedTree<'a> {
         if inode.link_count > 0 {
             return tree.iter_entries(inode.id).filter_map(|entry| self.locate_entry(entry)).max();
         }
-        let FormerEntry { directory, path, parents } = tree.former_entries.get(&inode.id)?;
+        self.locate_former_entry(tree.former_entries.get(&inode.id)?, inode)
+    }
+
+    fn locate_former_entry(&mut self, entry: &FormerEntry, inode: &Inode) -> Option<Position> {
+        let FormerEntry { directory, path, parents } = entry;
         let is_reachable = self.is_owner(inode)
             || match parents.is_empty() {
                 true => self.enter_directory(*directory).is_some(),
@@ -350,12 +412,11 @@ impl<'a> ScopedTree<'a> {
 
     /// A directory that has been removed counts with its former mode.
     fn may_search_parents(&mut self, parents: &[FormerParent]) -> bool {
-        for parent @ &FormerParent { id, owner, .. } in parents {
+        for parent @ &FormerParent { id, .. } in parents {
             if self.tree.inodes.contains_key(&id) {
                 return self.enter_directory(id).is_some();
             }
-            let directory = Inode { mode: parent.get_mode(), owner, ..Inode::new_root(0) };
-            if !check_mode(self.get_user(), &directory, None::<&[u8; 0]>, SEARCH) {
+            if !self.has_former_permission(parent, SEARCH) {
                 return false;
             }
         }

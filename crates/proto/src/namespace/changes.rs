@@ -186,6 +186,9 @@ pub struct AttributeChanges {
     /// Makes `clears_privileges` clear every setgid bit, as Linux does for a caller outside the group.
     #[serde(default)]
     pub is_outside_group: bool,
+    /// From feature level 5, an `owner` that is root leaves the inode without an owner.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub omits_root_owner: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -218,6 +221,10 @@ pub struct ChangeOptions {
     /// Applies [`TrashPolicy::all_files`] to the file that the change removes.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub trashes_untagged_file: bool,
+    /// From feature level 5, this many of the innermost parents of a restored file get the modes and
+    /// owners of its former parents, if they are missing. At its former path, all of them do.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub former_directory_count: usize,
 }
 
 /// The hold ends with the first [`super::HoldFiles`] of `holder` that has a later revision, and lacks
@@ -245,4 +252,8 @@ pub enum ExpectedEntry {
     AnyDirectory,
     /// Another value of [`Inode::owner`] gives `Conflict`. It needs format version 5.
     Owner(Option<Owner>),
+}
+
+fn is_zero(count: &usize) -> bool {
+    *count == 0
 }

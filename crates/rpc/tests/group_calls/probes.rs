@@ -48,6 +48,7 @@ fn get_node_id(index: usize) -> NodeId {
 
 fn create_request() -> OpenLease {
     OpenLease {
+        needs_linked_files: false,
         group: GROUP,
         client: Default::default(),
         secret: None,
@@ -207,6 +208,7 @@ fn a_node_is_silent_only_while_it_answers_no_keepalive() {
             || pool.probe_connection(&endpoint.address, timeout) == ConnectionState::Silent;
         let check_silence_after_request = async || {
             let request = OpenLease {
+                needs_linked_files: false,
                 group: GROUP,
                 client: Default::default(),
                 secret: None,
@@ -235,6 +237,7 @@ fn a_held_call_fails_soon_after_its_node_has_lost_power() {
         cluster.group.lock().response_delay = response_delay;
         let (request, start_time) = (
             OpenLease {
+                needs_linked_files: false,
                 group: GROUP,
                 client: Default::default(),
                 secret: None,

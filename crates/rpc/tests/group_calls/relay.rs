@@ -63,6 +63,7 @@ async fn call_through_relay<R: Request>(
 async fn concurrent_requests_arrive_once_and_receive_their_own_responses() {
     let fixture = start_fixture().await;
     let requests = (0..500).map(|number| OpenLease {
+        needs_linked_files: false,
         group: GroupId(number),
         client: Default::default(),
         secret: None,
@@ -116,6 +117,7 @@ async fn only_an_attempt_that_the_leader_never_received_is_refused() {
 async fn a_group_call_continues_directly_when_no_relay_works() {
     let Fixture { leader: _leader, relay, client, sender_roles } = start_fixture().await;
     let request = OpenLease {
+        needs_linked_files: false,
         group: GROUP,
         client: Default::default(),
         secret: None,

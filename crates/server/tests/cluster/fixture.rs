@@ -237,9 +237,15 @@ impl TestCluster {
     }
 
     /// The client uploads even its smallest writes, so that they exercise the storage nodes.
+    /// Like a mount, it can change the removed files that a test holds.
     pub async fn connect_with(&self, access: ClusterAccess) -> Result<Client> {
         let timeout = Duration::from_secs(20);
-        let options = ClientOptions { timeout, max_inline_bytes: 0, ..Default::default() };
+        let options = ClientOptions {
+            timeout,
+            max_inline_bytes: 0,
+            writes_unlinked_files: true,
+            ..Default::default()
+        };
         Client::connect(self.environment.clone(), access, options).await
     }
 }

@@ -33,6 +33,7 @@ pub async fn call_log<R: Request>(
 
 pub async fn open_lease(client: &Client, file: &File) -> LeaseId {
     let request = OpenLease {
+        needs_linked_files: false,
         group: file.key().group,
         client: "test".into(),
         secret: None,
@@ -102,6 +103,7 @@ fn only_the_holder_uses_renews_or_closes_a_lease() {
         assert_eq!(file.fetch_lease_id().await, Ok(id));
 
         let request = OpenLease {
+            needs_linked_files: false,
             group: key.group,
             client: "test".into(),
             secret: Some(LeaseSecret([1; 8])),

@@ -41,7 +41,11 @@ impl Mount {
         // Only a call without a request then takes no time.
         cluster.simulation.network.set_added_latency(machine.host(), Duration::from_millis(1));
         let environment = machine.start_process();
-        let options = ClientOptions { timeout: Duration::from_secs(600), ..Default::default() };
+        let options = ClientOptions {
+            timeout: Duration::from_secs(600),
+            writes_unlinked_files: true,
+            ..Default::default()
+        };
         let connect = Client::connect(environment.clone(), cluster.configs.client.clone(), options);
         let client = environment.spawn(connect).await.unwrap();
         let names = Arc::new(NamespaceCache::new(client.clone()));

@@ -189,7 +189,13 @@ fn a_delayed_request_neither_hides_nor_revives_a_file() {
         let revision = client.list_trash("/t").await.unwrap()[0].removal.revision;
         client.restore_from_trash("/t", None, None).await.unwrap();
         handle.remove_tag("keep").await.unwrap();
-        let request = TrashHistory { file, revision, keeps_untagged: false, is_replaced: false };
+        let request = TrashHistory {
+            file,
+            revision,
+            keeps_untagged: false,
+            is_replaced: false,
+            is_held: false,
+        };
         assert_eq!(context.call_group(file.group, &request).await, Ok(true));
         add_tag(&handle, "keep", None).await.unwrap();
 

@@ -129,6 +129,7 @@ impl Inspector {
 
     async fn open_lease(&self) -> Result<LeaseId> {
         let request = OpenLease {
+            needs_linked_files: false,
             group: LOG_GROUP,
             client: String::new(),
             secret: None,

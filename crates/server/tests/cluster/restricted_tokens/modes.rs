@@ -7,6 +7,7 @@ use piecelog_proto::namespace::{
     ACCESS_ACL_NAME, ChangeOptions, EntrySelection, ExtendedAttributeChange, FillCache, Location,
     NamespaceChange, Owner,
 };
+use piecelog_proto::quota::QuotaLimits;
 use piecelog_proto::{ErrorKind, Result, log::VersionSelector};
 use tokio::time::sleep;
 
@@ -14,6 +15,7 @@ use super::{
     assert_denied, connect_restricted, create_file, create_restricted_access, set_attributes,
 };
 use crate::fixture::{call_root, read_text, run_cluster};
+use crate::log_service::create_tag;
 
 const ALICE: Option<&[u32]> = Some(&[1001, 100, 200]);
 const BOB: Option<&[u32]> = Some(&[1002, 300, 200]);
@@ -247,7 +249,10 @@ fn a_restoration_of_a_removed_directory_restores_or_reports_each_file_of_other_u
             assert_eq!(admin.lookup(&path).await.is_ok(), name == "team", "{name}");
             match name {
                 "team" => assert_eq!(result.unwrap().len(), 2),
-                _ => assert_denied(result),
+                _ => {
+                    assert_eq!(result.unwrap_err().kind, ErrorKind::OutcomeUnknown);
+                    assert_denied(bob.restore_from_trash(&directory, None, None).await);
+                }
             }
         }
         assert_eq!(list_trashed_paths(&bob).await, ["/shared/read-only/tiles/alice"]);
@@ -335,5 +340,115 @@ fn no_rename_makes_the_cluster_remove_a_tree_that_the_user_may_not_remove() {
         for result in results {
             assert_eq!(result.unwrap_err().kind, ErrorKind::InvalidArgument);
         }
+    });
+}
+
+#[test]
+fn a_restoration_at_another_path_keeps_the_modes_and_owners_of_its_directories() {
+    run_cluster(3, async |cluster, admin| {
+        create_shared_directory(admin, 0o775).await;
+        let alice = connect_restricted(cluster, admin, &[], ALICE).await;
+        create_tagged_file(&alice, "/shared/run/private/file", "alice").await;
+        for (path, mode) in [("/shared/run", 0o750), ("/shared/run/private", 0o700)] {
+            set_attributes(&alice, path, Some(mode), None).await.unwrap();
+        }
+        admin.add_directory_tag("/shared", create_tag("step")).await.unwrap();
+        alice.remove_tree("/shared/run").await.unwrap();
+        admin.restore_from_trash("/shared/run", Some("/new/copy"), None).await.unwrap();
+        admin.restore_tree("/shared@step/run/private/file", false).await.unwrap();
+        for top in ["/new/copy", "/shared/run"] {
+            assert_eq!(get_attributes(admin, top).await, (0o750, 1001, 100));
+            assert_eq!(get_attributes(admin, &format!("{top}/private")).await, (0o700, 1001, 100));
+        }
+        assert_eq!(admin.lookup_entry("/new", false).await.unwrap().owner, None);
+    });
+}
+
+#[test]
+fn neither_the_trash_nor_quotas_reveal_the_names_in_an_unlistable_directory() {
+    run_cluster(3, async |cluster, admin| {
+        create_shared_directory(admin, 0o775).await;
+        let alice = connect_restricted(cluster, admin, &[], ALICE).await;
+        let bob = connect_restricted(cluster, admin, &[], BOB).await;
+        for path in ["/shared/home/file", "/shared/home/secret/file", "/shared/removed/file"] {
+            create_tagged_file(&alice, path, "alice").await;
+        }
+        let limits = QuotaLimits { max_bytes: Some(99), ..Default::default() };
+        admin.set_quota("/shared/home/secret", limits).await.unwrap();
+        for path in ["/shared/home", "/shared/removed"] {
+            set_attributes(&alice, path, Some(0o711), None).await.unwrap();
+        }
+        for path in ["/shared/home/file", "/shared/home/secret/file", "/shared/removed"] {
+            alice.remove_tree(path).await.unwrap();
+        }
+        assert_eq!(list_trashed_paths(&alice).await.len(), 3);
+        assert_eq!(alice.list_quotas("/").await.unwrap().len(), 1);
+        for (path, entry_count, quota_count) in
+            [("/", 0, 0), ("/shared/home", 0, 0), ("/shared/home/secret", 1, 1)]
+        {
+            assert_eq!(bob.list_trash(path).await.unwrap().len(), entry_count, "{path}");
+            assert_eq!(bob.list_quotas(path).await.unwrap().len(), quota_count, "{path}");
+        }
+        assert_eq!(bob.list_trash("/shared/home/file").await.unwrap().len(), 1);
+    });
+}
+
+#[test]
+fn a_fencing_restore_handles_read_only_and_foreign_entries() {
+    run_cluster(3, async |cluster, admin| {
+        create_shared_directory(admin, 0o775).await;
+        let alice = connect_restricted(cluster, admin, &[], ALICE).await;
+        let read_only_paths = ["input", "changed", "sealed/removed", "sealed"]
+            .map(|path| format!("/shared/run/{path}"));
+        for path in &read_only_paths[..3] {
+            create_file(&alice, path, "old").await;
+            set_extended_attribute(&alice, path, "user.step", vec![1]).await.unwrap();
+        }
+        create_file(admin, "/shared/run/foreign", "old").await;
+        let set_modes = async |mode| {
+            for path in &read_only_paths {
+                set_attributes(&alice, path, Some(mode), None).await.unwrap();
+            }
+        };
+        set_modes(0o555).await;
+        alice.add_directory_tag("/shared/run", create_tag("step")).await.unwrap();
+        set_modes(0o755).await;
+        let changed_file = alice.open("/shared/run/changed").await.unwrap();
+        changed_file.append("er".into()).await.unwrap();
+        set_extended_attribute(&alice, &read_only_paths[1], "user.step", vec![2]).await.unwrap();
+        alice.rename(&read_only_paths[2], "/shared/run/sealed/added", false).await.unwrap();
+        for path in ["input", "changed", "sealed"] {
+            set_attributes(&alice, &format!("/shared/run/{path}"), Some(0o555), None)
+                .await
+                .unwrap();
+        }
+        sleep(Duration::from_secs(6)).await;
+
+        for _ in 0..2 {
+            alice.restore_tree("/shared/run@step", true).await.unwrap();
+            for path in &read_only_paths {
+                let (inode, details) =
+                    admin.fetch_details(Location::parse(path).unwrap()).await.unwrap();
+                assert_eq!(inode.mode, 0o555, "{path}");
+                if !inode.is_directory() {
+                    assert_eq!(read_text(&admin.open(path).await.unwrap()).await.unwrap(), "old");
+                    assert_eq!(details.extended_attributes["user.step"], vec![1]);
+                }
+            }
+            assert_eq!(admin.list("/shared/run/sealed").await.unwrap().len(), 1);
+        }
+    });
+}
+
+#[test]
+fn a_tree_restore_reverts_the_owner_of_an_entry_that_had_none() {
+    run_cluster(3, async |_, admin| {
+        create_file(admin, "/run/tiles/0", "data").await;
+        admin.add_directory_tag("/run", create_tag("step")).await.unwrap();
+        for path in ["/run", "/run/tiles", "/run/tiles/0"] {
+            set_attributes(admin, path, None, Some((1001, 100))).await.unwrap();
+        }
+        admin.restore_tree("/run@step", false).await.unwrap();
+        assert_eq!(admin.diff_tree("/run@step", None).await.unwrap(), []);
     });
 }

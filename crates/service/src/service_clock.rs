@@ -11,7 +11,7 @@ const MAX_STEP: Duration = Duration::from_millis(250);
 /// The clock stops this long after a proposed value that has not been applied.
 const MAX_COMMIT_DELAY: Duration = Duration::from_millis(500);
 
-pub(super) struct ServiceClock {
+pub struct ServiceClock {
     time: Duration,
     reading_time: Instant,
     /// A proposed value that has not been applied, and the last proposed value.
@@ -24,7 +24,7 @@ impl ServiceClock {
         Self { time, reading_time: Instant::now(), unapplied_ms: None }
     }
 
-    /// Must be called more often than every [`MAX_STEP`].
+    /// Must be called more often than every `MAX_STEP`.
     pub fn read_time(&mut self) -> Duration {
         let now = Instant::now();
         let step = (now - std::mem::replace(&mut self.reading_time, now)).min(MAX_STEP);
@@ -35,7 +35,7 @@ impl ServiceClock {
         self.time
     }
 
-    /// Returns the `now_ms` of an `AdvanceClock` command that the caller proposes.
+    /// Returns the time in milliseconds for a command that the caller proposes.
     pub fn begin_proposal(&mut self) -> u64 {
         let now_ms = self.read_time().as_millis() as u64;
         self.unapplied_ms.get_or_insert((now_ms, now_ms)).1 = now_ms;
