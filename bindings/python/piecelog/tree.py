@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import builtins
 from dataclasses import dataclass, field
+from typing import Any
 
 from piecelog._native import Client, Snapshot
 from piecelog.results import DirectoryEntry, FileStatus, TreeDifference
@@ -25,6 +26,13 @@ class Tree:
     """`DIRECTORY@VERSION`, without links, which names this tree in fsspec, the mount and all other
     clients."""
     _directory_id: int = field(repr=False)
+
+    def __setstate__(self, state: dict[str, Any]) -> None:
+        if "_directory_id" not in state:
+            # A pickle of format version 4 has only the path of the directory.
+            tree = state["client"].open_tree(state["directory"], state["version"])
+            state = {**vars(tree), **state}
+        vars(self).update(state)
 
     @property
     def _key(self) -> tuple[int, int]:

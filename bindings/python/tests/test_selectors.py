@@ -126,3 +126,12 @@ def test_glob_matches_below_each_tagged_directory(fs, client, directory, pattern
         fs.rm(f"{directory}/member{index}/grid")
     expected = [f"{directory}/member{index}@step/grid" for index in (1, 2)]
     assert fs.glob(f"{directory}/{pattern}") == expected
+
+
+def test_a_tree_that_format_version_4_has_pickled_is_read(client, directory):
+    client.create(f"{directory}/grid").write(0, b"data")
+    client.add_directory_tag(directory, "step")
+    expected, old_tree = client.open_tree(directory, "step"), object.__new__(piecelog.Tree)
+    vars(old_tree).update(client=client, directory=directory, name="step", version=expected.version)
+    tree = pickle.loads(pickle.dumps(old_tree))
+    assert (tree.path, tree.pin("grid").read(0, 4)) == (expected.path, b"data")

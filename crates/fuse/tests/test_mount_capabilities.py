@@ -4,8 +4,10 @@ import errno
 import fcntl
 import mmap
 import os
+import subprocess
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
+from contextlib import ExitStack, suppress
+from pathlib import Path
 
 import pytest
 from cluster_fixtures import is_expired, wait_until
@@ -129,6 +131,31 @@ def test_allow_cached_size_accepts_each_read_of_an_unknown_caller(start_mount, f
     with open(f"{mount.path}{file.path}", "r+b") as stream:
         file.append(b"new")
         assert os.pread(stream.fileno(), 3, 0) == b"new"
+
+
+@NEEDS_ROOT
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the mount cannot move the position")
+def test_append_of_an_unknown_caller_leaves_the_position_at_its_end(untraced_path, file):
+    with untraced_path.open("ab", 0) as stream:
+        stream.write(b"one")
+        file.append(b"other")
+        stream.write(b"two")
+        assert os.lseek(stream.fileno(), 0, os.SEEK_CUR) == 11
+
+
+@NEEDS_ROOT
+@pytest.mark.xfail(strict=True, raises=PermissionError, reason="all such threads have the ID 0")
+def test_caller_outside_the_pid_namespace_reads_what_it_has_appended(cluster, file, tmp_path):
+    command = ["unshare", "--pid", "--mount-proc", "--kill-child", "piecelog", "mount"]
+    command += ["--allow-split-calls", tmp_path]
+    with ExitStack() as stack:
+        launcher = stack.enter_context(subprocess.Popen(command, env=cluster.get_environment()))
+        stack.callback(launcher.kill)
+        path = Path(f"/proc/{launcher.pid}/root{tmp_path}{file.path}")
+        wait_until(path.exists)
+        stream = stack.enter_context(path.open("r+b", 0))
+        stream.write(b"data")
+        assert os.pread(stream.fileno(), 4, 0) == b"data"
 
 
 def test_mount_without_fanotify_caches_no_page_of_the_latest_version(start_mount, file):

@@ -108,7 +108,9 @@ impl TokenRegistry {
     /// Revokes each registered token that `other` has revoked.
     pub(crate) fn copy_revocations(&mut self, other: &Self) {
         for id in other.list_revoked_ids() {
-            self.0.entry(id).and_modify(|token| token.is_revoked = true);
+            if let Some(token) = self.0.get_mut(&id) {
+                token.is_revoked = true;
+            }
         }
     }
 

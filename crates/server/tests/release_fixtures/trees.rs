@@ -27,7 +27,7 @@ async fn verify_trees(client: &Client, manifest: &Manifest) {
     verify_versions(client, manifest).await;
     assert!(collect_cluster_status(client).await.sealed_bytes >= 7 << 20);
     for EndedTag { path } in &manifest.ended_tags {
-        let error = client.open_versioned(path, false).await.err().expect(path);
+        let error = client.open_versioned(path, false).await.map(drop).expect_err(path);
         assert_eq!(error.kind, ErrorKind::VersionExpired, "{error}");
     }
     let quotas = client.list_quotas("/").await.unwrap();
