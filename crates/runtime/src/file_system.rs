@@ -48,6 +48,10 @@ pub struct FileMetadata {
     pub allocated_bytes: u64,
     /// The inode change time (ctime), which a copy of the file cannot preserve.
     pub change_time_ns: i64,
+    /// The time of the last write (mtime), which a copy can preserve.
+    pub modification_time_ns: i64,
+    /// Differs from that of a file that this one has replaced: the birth time, or else the inode number.
+    pub creation_id: u64,
 }
 
 #[async_trait]
@@ -66,6 +70,13 @@ pub trait FileSystem: Send + Sync {
     async fn sync_directory(&self, path: &Path) -> io::Result<()>;
     /// Returns the space of the file system that holds `path`.
     async fn get_disk_space(&self, path: &Path) -> io::Result<DiskSpace>;
+}
+
+/// Durably creates the directory `path` if it was deleted. It fails if the parent is missing too, as
+/// below the mount point of an absent disk.
+pub async fn recreate_directory(file_system: &dyn FileSystem, path: &Path) -> io::Result<()> {
+    file_system.list_directory(path.parent().unwrap_or(path)).await?;
+    file_system.create_directory(path).await
 }
 
 /// An open file. An operation whose future is dropped may still take effect.

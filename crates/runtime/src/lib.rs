@@ -23,6 +23,7 @@ pub use event_loop::record_paced_request;
 pub use file_range::{DataSource, FileRange};
 pub use file_system::{
     DiskSpace, File, FileMetadata, FileSystem, OpenMode, Writeback, is_out_of_resources,
+    recreate_directory,
 };
 pub use network::{Listener, Network, Stream};
 pub use system::file_read::DiskReadLimit;

@@ -72,11 +72,12 @@ impl DiskImage {
     }
 }
 
-/// A block-level copy of a disk, which keeps the change times.
+/// A block-level copy of a disk, which keeps the change times and the birth times.
 #[derive(Clone, Default)]
 pub struct DeviceImage {
     files: DiskImage,
     change_times: BTreeMap<PathBuf, i64>,
+    birth_times: BTreeMap<PathBuf, i64>,
 }
 
 impl DeviceImage {
@@ -249,14 +250,18 @@ impl Disk {
         let state = self.state.lock();
         let times =
             state.files.iter().map(|(path, inode)| (path.clone(), inode.lock().change_time));
-        DeviceImage { files, change_times: times.collect() }
+        let birth_times =
+            state.files.iter().map(|(path, inode)| (path.clone(), inode.lock().birth_time));
+        DeviceImage { files, change_times: times.collect(), birth_times: birth_times.collect() }
     }
 
     pub fn restore_device(&self, image: DeviceImage) {
         self.restore_files(image.files);
         let mut state = self.state.lock();
         for (path, inode) in &state.files {
-            inode.lock().change_time = image.change_times[path];
+            let mut inode = inode.lock();
+            inode.change_time = image.change_times[path];
+            inode.birth_time = image.birth_times.get(path).copied().unwrap_or_default();
         }
         state.change_counter =
             image.change_times.into_values().fold(state.change_counter, i64::max);

@@ -12,7 +12,7 @@ use piecelog_legacy::ValueKind;
 use piecelog_proto::NodeId;
 use piecelog_proto::codec::DecodeError;
 use piecelog_runtime::control_file::{ControlValue, read_control_file, write_control_file};
-use piecelog_runtime::{Environment, File, OpenMode};
+use piecelog_runtime::{Environment, File, OpenMode, recreate_directory};
 use serde::{Deserialize, Serialize};
 
 use crate::Lineage;
@@ -88,6 +88,9 @@ impl GenerationFiles {
     pub async fn write_record(&mut self, record: &DiskRecord) -> io::Result<()> {
         for write_count in self.write_count + 1..=(self.write_count + 1).max(2) {
             let other_file = self.open_file(self.write_count).await?;
+            if other_file.is_none() && self.write_count > 0 {
+                recreate_directory(self.environment.file_system(), &self.directory).await?;
+            }
             let other_change_time_ns = other_file.as_ref().map(|&(_, time_ns)| time_ns);
             let content = FileContent { write_count, other_change_time_ns, record: record.clone() };
             let path = self.build_path(write_count);
@@ -125,6 +128,25 @@ mod tests {
     use std::time::Duration;
 
     use super::*;
+
+    #[tokio::test]
+    async fn a_deleted_directory_is_created_again_unless_its_parent_is_missing() {
+        let (environment, root) =
+            (Environment::from_current_runtime(), tempfile::tempdir().unwrap());
+        let directory = root.path().join("node/witness");
+        let open = async || GenerationFiles::open(environment.clone(), &directory).await.unwrap();
+        let (mut files, mut record, _) = open().await;
+        environment.file_system().remove_directory(&directory).await.unwrap();
+        record.generation = 7;
+        while files.is_changed().await {
+            files.write_record(&record).await.unwrap();
+        }
+        let (_, stored_record, is_original) = open().await;
+        assert!(is_original && stored_record == record);
+
+        environment.file_system().remove_directory(&root.path().join("node")).await.unwrap();
+        files.write_record(&record).await.unwrap_err();
+    }
 
     #[tokio::test]
     async fn a_copy_of_the_files_is_not_original() {

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use piecelog_proto::GroupId;
-use piecelog_runtime::{File, OpenMode};
+use piecelog_runtime::{File, OpenMode, recreate_directory};
 
 use super::{PublishedFile, SNAPSHOT_SUFFIX, SnapshotDirectory, SnapshotFile};
 
@@ -29,7 +29,14 @@ pub(super) struct SpareFile {
 impl SnapshotDirectory {
     pub(super) async fn open_spare_file(&self, group: GroupId) -> io::Result<SpareFile> {
         let path = self.build_path(group, SPARE_SUFFIX);
-        let file = self.environment.file_system().open_file(&path, OpenMode::Create).await?;
+        let file_system = self.environment.file_system();
+        let file = match file_system.open_file(&path, OpenMode::Create).await {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {
+                recreate_directory(file_system, &self.path).await?;
+                file_system.open_file(&path, OpenMode::Create).await?
+            }
+            file => file?,
+        };
         Ok(SpareFile { group, reserved_length: file.get_metadata().await?.length, file })
     }
 

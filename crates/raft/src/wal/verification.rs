@@ -22,7 +22,7 @@ impl WriteAheadLog {
     }
 
     pub async fn accept_sentinel_change(&self, time_ns: i64) {
-        self.watermarks.accept_sentinel_change(time_ns).await;
+        self.watermarks.accept_sentinel_change(time_ns, &self.directory).await;
     }
 
     /// Returns the paths of the segments that lack a batch.

@@ -7,6 +7,7 @@ use piecelog_runtime::{FileSystem, OpenMode};
 use piecelog_sim_platform::Disk;
 use tokio::time::sleep;
 
+use crate::divergence::read_log_files;
 use crate::fixture::{list_segments, run_cluster};
 use crate::node::FOUNDERS;
 
@@ -84,6 +85,31 @@ fn a_restored_last_segment_is_detected() {
     check_wait_after_damage(Duration::from_millis(200), write_file);
 }
 
+/// Like `rsync`, the restore replaces only the files that differ from the backup.
+#[test]
+fn an_incremental_restore_is_detected() {
+    run_cluster(0, async |cluster| {
+        cluster.append_numbers(0..5).await;
+        sleep(Duration::from_secs(3)).await;
+        cluster.cut_power(&[3]);
+        let disk = cluster.get_disk(2).clone();
+        let backup = read_log_files(&disk).await;
+        cluster.append_numbers(5..6).await;
+        cluster.cut_power(&[1, 2]);
+        for (content, path) in backup {
+            if read_file(&disk, &path).await != content {
+                disk.remove_file(&path).await.unwrap();
+                write_file(&disk, &path, content).await;
+            }
+        }
+        cluster.start_nodes(&[2, 3]).await;
+        sleep(Duration::from_secs(10)).await;
+        assert_eq!(cluster.find_leader(), None, "a leader lacks an acknowledged command");
+        cluster.start_nodes(&[1]).await;
+        cluster.wait_for_numbers(&FOUNDERS, 6).await;
+    });
+}
+
 /// Applies `damage_disk` to each running node in turn, and then restarts all of them.
 fn check_repair_while_running(repair_timeout: Duration, damage_disk: impl AsyncFn(&Disk)) {
     run_cluster(0, async |cluster| {
@@ -119,6 +145,13 @@ fn a_running_node_replaces_deleted_files() {
             disk.remove_file(path).await.unwrap();
             disk.sync_directory(path.parent().unwrap()).await.unwrap();
         }
+    });
+}
+
+#[test]
+fn a_running_node_replaces_its_deleted_snapshot_directory() {
+    check_repair_while_running(Duration::from_secs(10), async |disk| {
+        disk.remove_directory("/raft/snapshots".as_ref()).await.unwrap();
     });
 }
 

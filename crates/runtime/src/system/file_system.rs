@@ -259,10 +259,17 @@ impl File for LocalFile {
     async fn get_metadata(&self) -> io::Result<FileMetadata> {
         let metadata = self.run_on_file(fs::File::metadata).await?;
         let change_time_ns = metadata.ctime() * 1_000_000_000 + metadata.ctime_nsec();
+        let birth_time = metadata
+            .created()
+            .ok()
+            .and_then(|time| time.duration_since(std::time::UNIX_EPOCH).ok());
         Ok(FileMetadata {
             length: metadata.len(),
             allocated_bytes: metadata.blocks() * 512,
             change_time_ns,
+            modification_time_ns: (metadata.mtime().saturating_mul(1_000_000_000))
+                .saturating_add(metadata.mtime_nsec()),
+            creation_id: birth_time.map_or(metadata.ino(), |time| time.as_nanos() as u64),
         })
     }
 

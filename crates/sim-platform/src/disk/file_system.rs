@@ -325,6 +325,8 @@ impl File for OpenFile {
             length: inode.content().len() as u64,
             allocated_bytes: inode.count_allocated_bytes(),
             change_time_ns: inode.change_time,
+            modification_time_ns: inode.change_time,
+            creation_id: inode.birth_time as u64,
         })
     }
 

@@ -21,6 +21,7 @@ pub(super) struct Inode {
     /// The change time up to which an fsync has completed.
     synced_change_time: i64,
     pub(super) change_time: i64,
+    pub(super) birth_time: i64,
     pub(super) lock_owner: Weak<()>,
     /// Reads that include one of these offsets fail.
     pub(super) unreadable_offsets: Vec<u64>,
@@ -47,6 +48,7 @@ impl Inode {
             dirty_sectors: BTreeMap::new(),
             synced_change_time: change_time,
             change_time,
+            birth_time: change_time,
             lock_owner: Weak::new(),
             unreadable_offsets: Vec::new(),
         }
@@ -179,6 +181,7 @@ impl Inode {
         writeback.apply_to(&mut content);
         let unreadable_offsets = self.unreadable_offsets.clone();
         let mut inode = Self { unreadable_offsets, ..Self::new(content, self.change_time) };
+        inode.birth_time = self.birth_time;
         inode.holes.retain(|index| self.holes.contains(index));
         inode
     }
