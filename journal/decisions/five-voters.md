@@ -20,7 +20,7 @@ A restored replica therefore waits while any voter is silent. The other three ca
 Three further rules were needed:
 
 - A new exemption begins a new round of reports. Otherwise a leader commits after the others have reported, and then stops (`ExemptionKeepsRound`).
-- A voter that itself waits counts as unavailable. Otherwise its longer, uncommitted log blocks the three intact ones (`BlockedVoterSetsLimit`).
+- A voter that itself waits counts as unavailable. Otherwise its longer, uncommitted log blocks the three intact ones (`BlockedVoterSetsLimit`). That [lost commits](../bugs/raft/blocked-voter-is-ignored.md), so they now copy its log.
 - Two voters that had both lost data rejected each other's reports forever. A quorum of caught-up voters now makes any report count.
 
 The witnesses and the comparison of histories needed no change, because both work between pairs of nodes.

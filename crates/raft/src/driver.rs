@@ -8,6 +8,7 @@ mod commands;
 mod comparison;
 mod delay_filter;
 mod elections;
+mod log_copy;
 mod peers;
 mod persistence;
 mod probes;

@@ -115,6 +115,17 @@ pub(crate) enum Content {
     Raft(RaftMessage),
     ProbeRequest(Box<Probe>),
     ProbeResponse(Box<Probe>),
+    /// Asks a peer whose probe has `serves_entries` for the entries that the sender lacks.
+    EntriesRequest {
+        committed_index: u64,
+        /// The term of each entry of the sender from `committed_index` on.
+        terms: Vec<u64>,
+    },
+    EntriesResponse {
+        /// The end of the sender's log, which `append` may not reach.
+        last_position: LogPosition,
+        append: RaftMessage,
+    },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -128,6 +139,9 @@ pub(crate) struct Probe {
     /// Whether the sender takes no part in the group until another node has reported to it.
     #[serde(default)]
     pub is_blocked: bool,
+    /// Whether the sender answers an `EntriesRequest`. Releases before format 5 do not.
+    #[serde(default)]
+    pub serves_entries: bool,
     pub history: History,
     /// The index of the last state check that the sender has applied since its start.
     pub state_check_index: u64,

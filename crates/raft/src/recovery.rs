@@ -9,7 +9,8 @@
 //! still count an acknowledgement or a vote that the replica has lost. A voter is *exempt* from
 //! reporting only if it is lost, or if it is unavailable and the witnesses confirm the disk. The
 //! limits from the other reports bind all the same. With five voters, a loss that the witnesses miss
-//! is therefore harmless unless two voters are unavailable.
+//! is therefore harmless unless two voters are unavailable. A voter that answers is available even if
+//! it is *blocked*, that is, waits for a report itself. The others then copy its log.
 //!
 //! A leader can commit an entry on its followers, and then lose its own copy in a crash. Reports
 //! from before and after that crash could all miss the entry. They therefore count only together
@@ -108,7 +109,7 @@ pub(crate) struct RecoveryContext {
     pub lost_hosts: Vec<NodeId>,
     /// The `hosts` whose name and address another ID has taken.
     pub wiped_hosts: Vec<NodeId>,
-    /// The voters that do not answer, or that themselves wait for a report that does not arrive.
+    /// The voters that do not answer, and the blocked ones of releases before format 5.
     pub unavailable_voters: Vec<NodeId>,
 }
 

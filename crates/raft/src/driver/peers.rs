@@ -23,7 +23,7 @@ pub(super) struct Peer {
     message_time: Option<Instant>,
     /// When the peer last addressed the current incarnation of this replica, unless they conflict.
     contact_time: Option<Instant>,
-    /// When the peer last answered a probe, other than with `is_blocked`.
+    /// When the peer last answered a probe, unless it was blocked and did not serve its entries.
     pub unblocked_report_time: Option<Instant>,
     /// The last round-trip time to the peer.
     pub round_trip: Option<Duration>,
@@ -80,6 +80,12 @@ impl<S: StateMachine> Driver<S> {
             Content::ProbeResponse(probe) => {
                 self.compare_probe(sender, &probe);
                 self.handle_probe_response(sender, &probe);
+            }
+            Content::EntriesRequest { committed_index, terms } => {
+                self.handle_entries_request(sender, committed_index, terms);
+            }
+            Content::EntriesResponse { last_position, append } => {
+                self.handle_entries_response(sender, last_position, append);
             }
             Content::Raft(message) => {
                 if self.compare_message(sender, &message)

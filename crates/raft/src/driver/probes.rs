@@ -55,6 +55,9 @@ impl<S: StateMachine> Driver<S> {
             let index = probe.history.position().index;
             self.advertised_indexes = [self.advertised_indexes[1], Some(index)];
         }
+        if probe.is_blocked && probe.serves_entries {
+            self.request_entries(sender, probe.report.last_position);
+        }
         drop(self.send_content(sender, Content::ProbeResponse(self.create_probe(probe.origin))));
     }
 
@@ -65,7 +68,7 @@ impl<S: StateMachine> Driver<S> {
         let peer = self.peers.entry(sender).or_default();
         peer.round_trip = self.host.start_time.elapsed().checked_sub(probe.origin.uptime);
         (peer.quorum_round_trip, peer.is_caught_up) = (probe.quorum_round_trip, probe.is_caught_up);
-        if !probe.is_blocked {
+        if !probe.is_blocked || probe.serves_entries {
             peer.unblocked_report_time = Some(Instant::now());
         }
         let context =
@@ -120,6 +123,7 @@ impl<S: StateMachine> Driver<S> {
             quorum_round_trip: self.get_quorum_round_trip(self.host.node),
             is_caught_up: self.is_caught_up(),
             is_blocked: self.is_blocked(),
+            serves_entries: true,
             history: self.history.clone(),
             state_check_index: self.state_checks.dispatched_index,
             digest: self.state_checks.comparisons.own_digest(),

@@ -16,12 +16,21 @@ pub(crate) const FORCED_TERM_STEP: u64 = 1_000_000;
 pub(super) struct VoterChange {
     voters: Vec<NodeId>,
     pub completion: Completion<()>,
-    /// A learner has caught up when it reaches this index, which was committed at `target_time`.
+    /// A member has caught up when it reaches this index, which was chosen at `target_time`.
     target_index: u64,
     target_time: Instant,
+    /// Whether the entry at `target_index` was proposed at `target_time`. A voter of an idle group has
+    /// any earlier entry even if it has failed since.
+    is_target_new: bool,
     /// The index of an empty entry after the last step. Once it is committed, a quorum durably knows
     /// that the change is complete, and so needs no removed voter after a restart.
     final_index: Option<u64>,
+}
+
+impl VoterChange {
+    fn set_target(&mut self, index: u64, is_new: bool) {
+        (self.target_index, self.target_time, self.is_target_new) = (index, Instant::now(), is_new);
+    }
 }
 
 impl<S: StateMachine> Driver<S> {
@@ -41,6 +50,7 @@ impl<S: StateMachine> Driver<S> {
             completion,
             target_index,
             target_time: Instant::now(),
+            is_target_new: false,
             final_index: None,
         };
         if let Some(superseded) = requests.voter_change.replace(change) {
@@ -80,11 +90,23 @@ impl<S: StateMachine> Driver<S> {
             return self.node.propose(Vec::new(), Vec::new()).expect("a leader accepts proposals");
         }
         let (voters, target_index) = (change.voters.clone(), change.target_index);
+        let is_target_new = change.is_target_new;
         if change.target_time.elapsed() > self.host.options.slow_leader_timeout {
-            (change.target_index, change.target_time) = (raft.raft_log.committed, Instant::now());
+            change.set_target(committed_index, false);
         }
-        if let Some(step) = self.choose_next_change(voters, target_index) {
-            self.propose_membership_change(step);
+        match self.choose_next_change(voters, target_index) {
+            Some(MembershipChange::EnterJoint { .. }) if !is_target_new => self.propose_target(),
+            Some(step) => self.propose_membership_change(step),
+            None => {}
+        }
+    }
+
+    /// Logs an empty entry, whose acknowledgements show which of the new voters work.
+    fn propose_target(&mut self) {
+        self.node.propose(Vec::new(), Vec::new()).expect("a leader accepts proposals");
+        let requests = self.leader_requests.as_mut();
+        if let Some(change) = requests.and_then(|requests| requests.voter_change.as_mut()) {
+            change.set_target(self.node.raft.raft_log.last_index(), true);
         }
     }
 

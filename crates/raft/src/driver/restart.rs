@@ -149,7 +149,7 @@ impl<S: StateMachine> Driver<S> {
         has_lost_commits
     }
 
-    /// A voter that is blocked starts no election, so nobody may wait for its log.
+    /// A blocked voter starts no election, so nobody may wait for its log unless that can be copied.
     fn is_unavailable(&self, voter: NodeId) -> bool {
         let report_time = self.peers.get(&voter).and_then(|peer| peer.unblocked_report_time);
         let report_age = report_time.unwrap_or(self.restart.start_time).elapsed();
@@ -177,6 +177,11 @@ impl<S: StateMachine> Driver<S> {
     pub(super) fn is_silent(&self, peer: NodeId) -> bool {
         let contact_time = self.get_contact_time(peer).unwrap_or(self.restart.start_time);
         contact_time.elapsed() >= self.host.options.recovery_timeout
+    }
+
+    /// Returns whether the replica has the reports that it needs to handle Raft messages.
+    pub(super) fn may_handle_messages(&self) -> bool {
+        !self.restart.is_recovering() || self.restart.vote_limits.is_some()
     }
 
     pub(super) fn is_message_permitted(&self, message: &Message) -> bool {

@@ -36,7 +36,10 @@ enum Variant {
     NoWaiver,
     IntactDiskHasNoLimits,
     ExemptionKeepsRound,
+    /// Nobody copies the log of a blocked voter.
     BlockedVoterSetsLimit,
+    BlockedVoterIsExempt,
+    CopiesAnyLog,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -67,6 +70,8 @@ struct Node {
     restart_count: u64,
     /// Whether the disk was restored, and the node has not recovered since.
     may_be_rolled_back: bool,
+    /// Whether the node has lost nothing, but cannot prove that, and has not recovered since.
+    is_unconfirmed: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -85,6 +90,7 @@ enum Action {
     Campaign(usize),
     BecomeLeader(usize),
     Restart(usize),
+    RestartUnconfirmed(usize),
     Stop(usize),
     /// Ends the recovery of a node that has lost nothing. That covers every exemption that it makes.
     Waive(usize),
@@ -99,6 +105,11 @@ enum Action {
     },
     Report {
         sender: usize,
+        recipient: usize,
+    },
+    /// The real recipient also begins a new term, which only hides further states.
+    CopyLog {
+        source: usize,
         recipient: usize,
     },
     Restore {
@@ -116,6 +127,8 @@ struct RestartModel {
     unreliable_count: usize,
     /// Whether the witnesses refuse to confirm a restored disk.
     is_rollback_detected: bool,
+    /// The node that may restart with a disk that is intact, but unconfirmed.
+    unconfirmed_node: Option<usize>,
     max_term: u64,
     max_restart_count: u64,
     /// The actions that lead to the initial state.
@@ -158,6 +171,7 @@ impl RestartModel {
             voter_count,
             unreliable_count: voter_count / 2,
             is_rollback_detected: true,
+            unconfirmed_node: None,
             max_term,
             max_restart_count,
             prefix: &[],
@@ -170,10 +184,19 @@ impl RestartModel {
         2 * node_count as usize > self.voter_count
     }
 
+    fn is_confirmed(&self, node: &Node) -> bool {
+        !(node.is_unconfirmed || (node.may_be_rolled_back && self.is_rollback_detected))
+    }
+
     /// The root group declares a stopped node lost, unless that would hide an undetected rollback.
     fn build_context(&self, state: &State, index: usize) -> RecoveryContext {
-        let is_confirmed = !(state.nodes[index].may_be_rolled_back && self.is_rollback_detected)
-            && self.variant != Variant::NoWaiver;
+        let is_confirmed =
+            self.is_confirmed(&state.nodes[index]) && self.variant != Variant::NoWaiver;
+        let exempt_blocked_nodes = (0..self.voter_count).filter(|&other| {
+            self.variant == Variant::BlockedVoterIsExempt
+                && !state.stopped_nodes.is_empty()
+                && !self.is_confirmed(&state.nodes[other])
+        });
         let convert = |&index: &usize| NodeId(index as u64);
         let stopped_nodes = state.stopped_nodes.iter().map(convert);
         RecoveryContext {
@@ -184,6 +207,7 @@ impl RestartModel {
             lost_hosts: stopped_nodes.clone().filter(|_| self.is_rollback_detected).collect(),
             unavailable_voters: (state.unavailable_nodes.iter().map(convert))
                 .chain(stopped_nodes)
+                .chain(exempt_blocked_nodes.map(|other| convert(&other)))
                 .collect(),
             ..RecoveryContext::default()
         }
@@ -229,7 +253,7 @@ impl RestartModel {
             node.disk.vote.get_or_insert(index);
         }
         if get_last_position(&node.disk.log) >= limits.position {
-            (node.recovery, node.may_be_rolled_back) = (None, false);
+            (node.recovery, node.may_be_rolled_back, node.is_unconfirmed) = (None, false, false);
         }
     }
 
@@ -260,6 +284,11 @@ impl RestartModel {
                 node.may_be_rolled_back &= self.variant != Variant::RestartHidesRollback;
                 node.restart_count += 1;
             }
+            Action::RestartUnconfirmed(index) => {
+                self.apply_action(state, Action::Restart(index));
+                state.nodes[index].is_unconfirmed = true;
+            }
+            Action::CopyLog { source, recipient } => self.copy_log(state, source, recipient)?,
             Action::Stop(index) => {
                 state.stopped_nodes.insert(index);
                 let restart_count = state.nodes[index].restart_count + 1;
@@ -267,7 +296,8 @@ impl RestartModel {
                 (0..self.voter_count).for_each(|other| self.advance_recovery(state, other));
             }
             Action::Waive(index) => {
-                (!state.nodes[index].may_be_rolled_back && self.variant != Variant::NoWaiver)
+                let Node { may_be_rolled_back, is_unconfirmed, .. } = state.nodes[index];
+                (!may_be_rolled_back && !is_unconfirmed && self.variant != Variant::NoWaiver)
                     .then_some(())?;
                 state.nodes[index].recovery = None;
             }
@@ -320,6 +350,21 @@ impl RestartModel {
         Some(())
     }
 
+    fn copy_log(&self, state: &mut State, index: usize, recipient_index: usize) -> Option<()> {
+        let is_blocked =
+            !self.is_confirmed(&state.nodes[index]) && self.compute_limits(state, index).is_none();
+        (is_blocked && self.variant != Variant::BlockedVoterSetsLimit).then_some(())?;
+        self.compute_limits(state, recipient_index)?;
+        let [source, recipient] = state.nodes.get_disjoint_mut([index, recipient_index]).ok()?;
+        let is_newer = get_last_position(&source.disk.log) > get_last_position(&recipient.disk.log);
+        (is_newer || self.variant == Variant::CopiesAnyLog).then_some(())?;
+        (!matches!(recipient.role, Role::Leader { .. })).then_some(())?;
+        recipient.observe_term(source.disk.term);
+        (recipient.disk.log, recipient.role) = (source.disk.log.clone(), Role::Follower);
+        self.advance_recovery(state, recipient_index);
+        Some(())
+    }
+
     fn send_report(&self, state: &mut State, index: usize, recipient_index: usize) -> Option<()> {
         state.nodes[recipient_index].recovery.as_ref()?;
         let context = self.build_context(state, recipient_index);
@@ -356,19 +401,15 @@ impl RestartModel {
     /// Runs a fair schedule among those of `members` that have not stopped.
     fn can_elect_leader(&self, state: &State, members: Range<usize>) -> bool {
         let mut state = state.clone();
-        let is_blocked = |index: usize| {
-            members.start > 0
-                && state.nodes[index].may_be_rolled_back
-                && self.is_rollback_detected
-                && self.variant != Variant::BlockedVoterSetsLimit
-        };
-        state.unavailable_nodes =
-            (0..self.voter_count).filter(|&i| !members.contains(&i) || is_blocked(i)).collect();
+        state.unavailable_nodes = (0..self.voter_count).filter(|i| !members.contains(i)).collect();
         let members = Vec::from_iter(members.filter(|index| !state.stopped_nodes.contains(index)));
         for &recipient in &members {
             for &sender in members.iter().chain(&members) {
                 self.apply_action(&mut state, Action::Report { sender, recipient });
             }
+        }
+        for (&source, &recipient) in members.iter().cartesian_product(&members) {
+            self.apply_action(&mut state, Action::CopyLog { source, recipient });
         }
         members.iter().zip(self.max_term..).any(|(&candidate, term)| {
             state.nodes[candidate].observe_term(term);
@@ -398,6 +439,7 @@ impl RestartModel {
                         action,
                         Action::Campaign(_)
                             | Action::Restart(_)
+                            | Action::RestartUnconfirmed(_)
                             | Action::Restore { .. }
                             | Action::Stop(_)
                     );
@@ -424,6 +466,8 @@ impl RestartModel {
         let (Campaign(node)
         | BecomeLeader(node)
         | Restart(node)
+        | RestartUnconfirmed(node)
+        | CopyLog { source: node, .. }
         | Stop(node)
         | Waive(node)
         | RequestVote { candidate: node, .. }
@@ -458,6 +502,9 @@ impl Model for RestartModel {
         }
         for (first, node) in state.nodes.iter().enumerate() {
             actions.extend([Campaign, BecomeLeader, Restart].map(|action| action(first)));
+            if self.unconfirmed_node == Some(first) {
+                actions.push(RestartUnconfirmed(first));
+            }
             // A waiver discards all reports, so only a node without any needs to try one.
             if node.recovery.as_ref().is_some_and(|recovery| recovery.reports.is_empty()) {
                 actions.push(Waive(first));
@@ -466,6 +513,7 @@ impl Model for RestartModel {
                 actions.push(RequestVote { candidate: first, voter: second });
                 actions.push(Append { leader: first, follower: second });
                 actions.push(Report { sender: first, recipient: second });
+                actions.push(CopyLog { source: first, recipient: second });
             }
         }
         actions.retain(|&action| self.is_enabled(state, action));
@@ -545,6 +593,7 @@ fn each_rule_is_necessary() {
         (Variant::VotesInReportedTerm, 1, 1, "safety"),
         (Variant::NoPositionLimit, 2, 1, "safety"),
         (Variant::ReportsOmitUnsyncedEntries, 2, 1, "safety"),
+        (Variant::CopiesAnyLog, 2, 1, "safety"),
         (Variant::RestartHidesRollback, 1, 2, "safety"),
         (Variant::PeerRestartsIgnored, 2, 2, "safety"),
         (Variant::PeerRestartsIgnored, 1, 3, "liveness of all members"),
@@ -588,6 +637,23 @@ fn one_of_five_voters_may_stop_while_another_loses_data_even_undetected() {
     for is_rollback_detected in [true, false] {
         check_model(create_five_voter_model(Variant::Correct, is_rollback_detected));
     }
+}
+
+/// Extends [`create_five_voter_model`] by node 3, which may be blocked.
+fn create_blocked_voter_model(variant: Variant) -> RestartModel {
+    let model = create_five_voter_model(variant, false);
+    let is_permitted = |action| match action {
+        Action::Report { recipient, .. } => recipient == 0,
+        Action::Append { leader, follower } => leader == 1 && matches!(follower, 0 | 1 | 3),
+        action => (create_five_voter_model(Variant::Correct, false).is_permitted)(action),
+    };
+    RestartModel { unconfirmed_node: Some(3), max_restart_count: 3, is_permitted, ..model }
+}
+
+#[test]
+fn an_undetected_loss_is_harmless_while_one_voter_has_stopped_and_one_is_blocked() {
+    check_model(create_blocked_voter_model(Variant::Correct));
+    assert_violation(create_blocked_voter_model(Variant::BlockedVoterIsExempt), "safety");
 }
 
 #[test]

@@ -6,7 +6,7 @@ use std::time::Duration;
 use itertools::{Itertools, iproduct};
 use piecelog_proto::NodeId;
 use piecelog_sim_platform::DiskImage;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::damaged_files::write_file;
 use crate::divergence::read_log_files;
@@ -189,7 +189,7 @@ fn two_restored_voters_wait_for_the_third_with_the_lost_commits() {
 fn nobody_waits_for_the_longest_log_of_a_voter_that_is_blocked() {
     run_five_voters(0, async |cluster| {
         cluster.cut_power(&[2, 3, 4, 5]);
-        cluster.get_replica(1).propose(create_command(100), drop);
+        cluster.get_replica(1).propose(create_command(5), drop);
         sleep(Duration::from_millis(100)).await;
         cluster.cut_power(&[1]);
         cluster.get_disk(1).restore_files(cluster.get_disk(1).copy_files());
@@ -197,6 +197,68 @@ fn nobody_waits_for_the_longest_log_of_a_voter_that_is_blocked() {
         cluster.append_numbers(5..10).await;
         cluster.wait_for_numbers(&[3, 4, 5], 10).await;
     });
+}
+
+/// Node 2 loses the last commits undetected, node 3 has them but is blocked, and node 1 is down.
+#[test]
+fn the_commits_of_a_blocked_voter_outlive_an_undetected_loss_and_a_failure() {
+    for (seed, start_delay_ms) in iproduct!(0..5, [0, 3000]) {
+        run_five_voters(seed, async |cluster| {
+            cluster.cut_power(&[4, 5]);
+            let old_contents = read_log_files(cluster.get_disk(2)).await;
+            cluster.append_numbers(5..8).await;
+            cluster.cut_power(&[1, 2, 3]);
+            for (content, path) in old_contents {
+                write_file(cluster.get_disk(2), &path, content).await;
+            }
+            cluster.get_disk(3).restore_files(cluster.get_disk(3).copy_files());
+            cluster.start_nodes(&[3]).await;
+            sleep(Duration::from_millis(start_delay_ms)).await;
+            cluster.start_nodes(&[2, 4, 5]).await;
+            cluster.append_numbers(8..9).await;
+            cluster.wait_for_numbers(&[2, 4, 5], 9).await;
+            cluster.start_nodes(&[1]).await;
+            cluster.wait_for_numbers(&VOTERS, 9).await;
+        });
+    }
+}
+
+/// Node 5 needs a snapshot, so only the voters that have not restarted can copy the entry of node 1.
+#[test]
+fn a_lagging_voter_votes_although_a_blocked_one_has_the_longest_log() {
+    for seed in 0..5 {
+        run_five_voters(seed, async |cluster| {
+            cluster.cut_power(&[5]);
+            cluster.append_numbers(5..300).await;
+            cluster.wait_for_numbers(&[3, 4], 300).await;
+            cluster.cut_power(&[2]);
+            let network = cluster.simulation.network.clone();
+            ["3", "4"].into_iter().for_each(|host| network.set_link_blocked("1", host, true));
+            cluster.get_replica(1).propose(create_command(300), drop);
+            sleep(Duration::from_millis(100)).await;
+            cluster.cut_power(&[1]);
+            cluster.get_disk(1).restore_files(cluster.get_disk(1).copy_files());
+            ["3", "4"].into_iter().for_each(|host| network.set_link_blocked("1", host, false));
+            cluster.start_nodes(&[1, 5]).await;
+            cluster.append_numbers(300..302).await;
+            cluster.wait_for_numbers(&[3, 4, 5], 302).await;
+        });
+    }
+}
+
+#[test]
+fn an_idle_group_does_not_shrink_to_voters_that_have_just_failed() {
+    for seed in 0..3 {
+        run_five_voters(seed, async |cluster| {
+            cluster.cut_power(&[4, 5]);
+            let leader = cluster.get_replica(1);
+            let change =
+                leader.change_voters(leader.get_leadership().term, [1, 4, 5].map(NodeId).to_vec());
+            timeout(Duration::from_secs(10), change).await.unwrap_err();
+            cluster.append_numbers(5..6).await;
+            change_voters(cluster, [1, 2, 3]).await;
+        });
+    }
 }
 
 /// Checks that a command commits on the other voters within `limit_ms` after `inject_fault` has hit
