@@ -60,18 +60,25 @@ pub async fn change_node(client: &Client, node: NodeId, change: NodeChange) -> R
     if change != NodeChange::DeclareLost {
         return apply_admin_change(client, async || Ok(AdminChange::Node(request.clone()))).await;
     }
+    // The root leader may be cut off from a node that runs.
+    let router = client.router();
+    if let Some(endpoint) = router.get_endpoint(node) {
+        let answer = router.fetch_node_map(&endpoint, Instant::now() + PROBE_TIMEOUT).await;
+        require!(answer.is_err(), "the node at {endpoint} answers, so it is not lost");
+    }
     // A loss is permanent, so its declaration needs no revision. A root group without a leader acts on it too.
     let result = tokio::select! {
         biased;
-        result = send_change(client, &request) => result,
+        result = router.call_group(GroupId::ROOT, &request, compute_deadline(client)) => result,
         never = track_root_hosts(client) => match never {},
     };
-    result.map_err(|error| match error.kind {
-        ErrorKind::Unavailable => format_error!(
+    // Each replica probes the node itself, so a refusal says nothing about the other attempts.
+    result.map_err(|failure| match failure.error {
+        RpcError::Failed(error) if !failure.may_have_applied => error,
+        error => format_error!(
             OutcomeUnknown,
             "the root group may have stopped waiting for node {node}; repeat the command: {error}"
         ),
-        _ => error,
     })
 }
 
@@ -192,8 +199,9 @@ async fn apply_admin_change(
             send_change(client, &ApplyAdminChange { revision, change: create_change().await? })
                 .await
         };
+        // The revision that an attempt has missed may be the result of its own duplicate.
         result = attempt.await.map_err(|error| match error.kind {
-            ErrorKind::Unavailable | ErrorKind::PermissionDenied if may_have_applied => {
+            kind if may_have_applied && kind != ErrorKind::OutcomeUnknown => {
                 format_error!(OutcomeUnknown, "an earlier attempt may have taken effect: {error}")
             }
             _ => error,

@@ -1,13 +1,13 @@
 //! Lists and releases the pins of any client.
 
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 use piecelog_client::{Client, classify_failed_change};
 use piecelog_proto::log::pins::{
     ListPins, MAX_LISTED_PINS, PinSummary, ReleaseSelectedPins, SelectPins,
 };
 use piecelog_proto::namespace::MAX_FIND_FILES;
 use piecelog_proto::namespace::ReleaseHolds;
-use piecelog_proto::{FileId, FileKey, GroupId, LeaseId, Result, Version, format_error};
+use piecelog_proto::{ErrorKind, FileId, FileKey, GroupId, LeaseId, Result, Version, format_error};
 use serde::Serialize;
 use tokio::time::Instant;
 
@@ -83,10 +83,20 @@ pub async fn release_pins(
 ) -> Result<u64> {
     let deadline = Instant::now() + client.options().timeout;
     let calls = select_groups(client, group).into_iter().map(async |group| {
-        let selection = SelectPins { file: FileKey { group, id }, version };
-        select_and_release_pins(client, selection, deadline).await
+        let (selection, mut count) = (SelectPins { file: FileKey { group, id }, version }, 0);
+        let result = select_and_release_pins(client, selection, deadline, &mut count).await;
+        (count, result.err())
     });
-    Ok(try_join_all(calls).await?.into_iter().sum())
+    let (counts, errors): (Vec<u64>, Vec<_>) = join_all(calls).await.into_iter().unzip();
+    let released_count = counts.into_iter().sum();
+    match errors.into_iter().flatten().max_by_key(|error| error.kind == ErrorKind::OutcomeUnknown) {
+        None => Ok(released_count),
+        Some(error) if released_count == 0 => Err(error),
+        Some(error) => Err(format_error!(
+            OutcomeUnknown,
+            "{released_count} pins were released, and others may remain: {error}"
+        )),
+    }
 }
 
 /// Closes the files of each mount that has been silent for the lease timeout. Returns their number.
@@ -100,23 +110,16 @@ async fn select_and_release_pins(
     client: &Client,
     selection: SelectPins,
     deadline: Instant,
-) -> Result<u64> {
-    let (router, file, mut released_count) = (client.router(), selection.file, 0);
+    released_count: &mut u64,
+) -> Result<()> {
+    let (router, file) = (client.router(), selection.file);
     loop {
-        let pins = match router.call_group(file.group, &selection, deadline).await {
-            Err(failure) if released_count > 0 => {
-                return Err(format_error!(
-                    OutcomeUnknown,
-                    "{released_count} pins were released, and others may remain: {failure}"
-                ));
-            }
-            pins => pins?,
-        };
+        let pins = router.call_group(file.group, &selection, deadline).await?;
         let (pin_count, request) = (pins.len(), ReleaseSelectedPins { file, pins });
         router.call_group(file.group, &request, deadline).await.map_err(classify_failed_change)?;
-        released_count += pin_count as u64;
+        *released_count += pin_count as u64;
         if pin_count < MAX_LISTED_PINS {
-            return Ok(released_count);
+            return Ok(());
         }
     }
 }

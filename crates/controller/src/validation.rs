@@ -1,12 +1,14 @@
 //! Checks the names, settings and roles that operators supply.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use piecelog_proto::cluster::{
-    ClusterSettings, MAX_VOTER_COUNT, MIN_VOTER_COUNT, NodeInfo, NodeRoles, REPLICA_COUNT,
+    ClusterMap, ClusterSettings, MAX_VOTER_COUNT, MIN_VOTER_COUNT, NodeInfo, NodeRoles,
+    REPLICA_COUNT,
 };
 use piecelog_proto::limits::MAX_NAME_BYTES;
-use piecelog_proto::{Result, require};
+use piecelog_proto::{NodeId, Result, require};
 
 use crate::voter_placement::compute_min_site_excess;
 
@@ -20,6 +22,38 @@ pub fn validate_name(key: &str, name: &str) -> Result<()> {
         name.len()
     );
     require!(!name.contains(char::is_control), "{key} {name:?} contains a control character");
+    Ok(())
+}
+
+/// Refuses a new spelling of a site or a failure domain of other nodes, which would count as a second one.
+pub fn validate_spelling(map: &ClusterMap, node: NodeId, info: &NodeInfo) -> Result<()> {
+    let members = map.nodes.iter().filter(|(_, member)| !member.state.is_lost());
+    let others = members.filter(|&(&id, member)| id != node && member.name != info.name);
+    let others = others.map(|(_, member)| member);
+    let known = map.nodes.get(&node);
+    if let Some(site) = info.site.as_ref().filter(|_| known.is_none_or(|old| old.site != info.site))
+    {
+        require_known_spelling("site", site, others.clone().flat_map(|other| &other.site))?;
+    }
+    if known.is_some_and(|old| old.failure_domain == info.failure_domain) {
+        return Ok(());
+    }
+    let domains = others.filter(|other| other.site == info.site).map(|other| &other.failure_domain);
+    require_known_spelling("failure_domain", &info.failure_domain, domains)
+}
+
+fn require_known_spelling<'a>(
+    key: &str,
+    value: &String,
+    known_values: impl Iterator<Item = &'a String>,
+) -> Result<()> {
+    let lowercase_value = value.to_lowercase();
+    let spellings =
+        BTreeSet::from_iter(known_values.filter(|known| known.to_lowercase() == lowercase_value));
+    require!(
+        spellings.is_empty() || spellings.contains(value),
+        "{key} {value:?} differs from {spellings:?} of other nodes only in letter case; use one spelling"
+    );
     Ok(())
 }
 

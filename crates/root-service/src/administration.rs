@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use piecelog_controller::membership::MembershipCommand;
+use piecelog_controller::validation::validate_spelling;
 use piecelog_proto::cluster::NodeInfo;
 use piecelog_proto::cluster::{Endpoint, NodeState};
 use piecelog_proto::control::{
@@ -14,7 +15,7 @@ use piecelog_proto::membership::{
     AdminChange, AdminRevision, ApplyAdminChange, ChangeNode, CreateToken, ListTokens, NodeChange,
     RevokeToken, SetClusterSettings, TokenInfo,
 };
-use piecelog_proto::{Request, RpcError, format_error};
+use piecelog_proto::{NodeId, Request, RpcError, format_error};
 use piecelog_rpc::{Peer, Router};
 
 use super::RootService;
@@ -84,6 +85,7 @@ impl RootService {
     /// Checks that the node answers at its address after reading the owner of its name. A delayed
     /// heartbeat from a wiped identity can therefore not displace that identity's successor.
     async fn register_node(&self, Heartbeat { node, info, .. }: Heartbeat) -> Result<(), RpcError> {
+        validate_spelling(&self.get_replica()?.read_state().membership.map, node, &info)?;
         let name_owner = self.get_replica()?.read_state().membership.find_name_owner(&info.name);
         let endpoint = Endpoint { node: Some(node), address: info.address.clone() };
         let member = self.context.cluster_router.get_endpoint(self.context.node_id);
@@ -105,11 +107,7 @@ impl RootService {
         peer: &Peer,
     ) -> Result<Result<(), AdminRevision>, RpcError> {
         if let AdminChange::Node(ChangeNode { node, change: NodeChange::DeclareLost }) = change {
-            self.context.require_unreachable(node).await?;
-            // If the root group is waiting for the node, it cannot commit the declaration first.
-            if self.get_replica()?.get_leadership().leader.is_none() {
-                self.host.declare_lost(node);
-            }
+            self.check_declaration_of_loss(node).await?;
         }
         let mut change_count = self.admin_change_count.lock().await;
         let replica = self.get_leading_replica()?;
@@ -134,6 +132,23 @@ impl RootService {
         let output = replica.execute_in_term(term, command).await?;
         self.publish_map(&replica);
         output.map(|_| Ok(()))
+    }
+
+    /// Succeeds only on the leader. A follower must not refuse what the leader may be applying.
+    async fn check_declaration_of_loss(&self, node: NodeId) -> Result<(), RpcError> {
+        let has_leader =
+            || Ok::<_, RpcError>(self.get_replica()?.get_leadership().leader.is_some());
+        if has_leader()? {
+            self.get_leading_replica()?;
+        }
+        self.context.require_unreachable(node).await?;
+        if has_leader()? {
+            return self.get_leading_replica().map(drop);
+        }
+        // If the root group is waiting for the node, it cannot commit the declaration first. After this
+        // error, the client takes no refusal of another replica for proof that nothing has changed.
+        self.host.declare_lost(node);
+        Err(RpcError::Interrupted("the root group has no leader that records the loss".into()))
     }
 
     async fn get_group_assignment(

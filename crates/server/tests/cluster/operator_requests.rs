@@ -3,11 +3,14 @@
 use std::time::Duration;
 
 use piecelog_admin::{
-    create_token, fetch_settings, find_node, find_node_with_name, list_tokens, revoke_token,
-    update_settings,
+    create_token, fetch_settings, find_node, find_node_with_name, list_tokens, release_pins,
+    revoke_token, update_settings,
 };
-use piecelog_proto::membership::{AdminChange, ApplyAdminChange, NodeChange, RevokeToken};
-use piecelog_proto::{ErrorKind, Role};
+use piecelog_proto::log::VersionSelector;
+use piecelog_proto::membership::{
+    AdminChange, ApplyAdminChange, ChangeNode, NodeChange, RevokeToken,
+};
+use piecelog_proto::{ErrorKind, GroupId, Role, RpcError};
 use piecelog_rpc::ClusterAccess;
 use piecelog_sim_platform::DirectoryFault;
 use tokio::time::sleep;
@@ -207,5 +210,59 @@ fn a_recovery_does_not_count_on_a_voter_that_was_removed() {
         let client = cluster.connect_client().await;
         cluster.recover_groups(&client, &names).await;
         cluster.connect_client().await.stat("/file").await.unwrap();
+    });
+}
+
+#[test]
+fn a_refused_declaration_of_a_loss_is_not_applied() {
+    for (delay_s, is_client_cut_off) in [(0, false), (0, true), (5, false), (5, true)] {
+        run_cluster(3, async |cluster, client| {
+            let map = cluster.get_map();
+            let hosts = &map.raft_groups[&GroupId::ROOT];
+            let (leader, node) = (&map.nodes[&hosts[0]].name, hosts[1]);
+            let (network, name) = (&cluster.simulation.network, &map.nodes[&node].name);
+            for host in [leader.as_str()].into_iter().chain(is_client_cut_off.then_some("client")) {
+                network.set_link_blocked(host, name, true);
+                network.set_link_blocked(name, host, true);
+            }
+            sleep(Duration::from_secs(delay_s)).await;
+            let result = piecelog_admin::change_node(client, node, NodeChange::DeclareLost).await;
+            sleep(Duration::from_secs(10)).await;
+            let map = client.router().fetch_newest_map().await;
+            match result {
+                Err(error) if error.kind != ErrorKind::OutcomeUnknown => {
+                    assert!(!map.is_node_lost(node), "applied despite {error}");
+                }
+                result => assert!(is_client_cut_off, "{result:?} for a node that answers"),
+            }
+        });
+    }
+}
+
+#[test]
+fn a_release_of_pins_that_fails_in_another_group_has_an_unknown_outcome() {
+    run_cluster(6, async |cluster, client| {
+        let file = client.create("/file", false).await.unwrap();
+        file.pin_for(VersionSelector::Latest, Duration::from_secs(600)).await.unwrap();
+        let (key, map) = (file.key(), cluster.get_map());
+        let own_hosts = &map.raft_groups[&key.group];
+        let is_other = |&index: &usize| !own_hosts[..2].contains(&cluster.get_node_id(index));
+        let other_indexes = Vec::from_iter((0..6).filter(is_other));
+        other_indexes.iter().for_each(|&index| cluster.cut_power(index));
+        let error = release_pins(client, None, key.id, None).await.unwrap_err();
+        assert_eq!(error.kind, ErrorKind::OutcomeUnknown, "{error}");
+        assert!(error.message.contains("1 pins were released"), "{error}");
+        cluster.start_nodes(other_indexes).await;
+    });
+}
+
+#[test]
+fn a_follower_leaves_the_refusal_of_a_declaration_of_a_loss_to_the_leader() {
+    run_cluster(3, async |cluster, client| {
+        let map = cluster.get_map();
+        let hosts = &map.raft_groups[&GroupId::ROOT];
+        let request = ChangeNode { node: hosts[1], change: NodeChange::DeclareLost };
+        let result = client.router().call_member(hosts[2], &request, Duration::from_secs(5)).await;
+        assert_eq!(result, Err(RpcError::NotLeader { leader: Some(hosts[0]) }));
     });
 }

@@ -157,3 +157,17 @@ fn halls_of_two_nodes_accept_writes_after_one_node_is_declared_lost() {
         assert_content(client, 2).await;
     });
 }
+
+#[test]
+fn a_node_cannot_join_with_another_letter_case_of_a_site() {
+    run_layout(&["hall-a", "hall-a", "hall-b", "hall-b"], async |cluster, _, _| {
+        let index = cluster.add_machine();
+        cluster.configs.nodes[index].roles = NodeRoles { log: false, storage: true };
+        cluster.configs.nodes[index].site = Some("Hall-A".into());
+        cluster.start_nodes([index]).await;
+        sleep(Duration::from_secs(10)).await;
+        assert!(!cluster.get_map().list_sites().contains("Hall-A"));
+        cluster.cut_power(index);
+        add_storage_node(cluster, "hall-a").await;
+    });
+}
