@@ -492,7 +492,8 @@ fn a_rename_during_quota_set_puts_no_file_in_two_separate_quotas() {
     run_cluster(3, async |cluster, client| {
         let limits = QuotaLimits { max_bytes: Some(1000), max_files: None };
         add_latency(cluster, Duration::from_millis(5));
-        for delay_ms in (0..60).step_by(3) {
+        let mut rename_counts = [0; 2];
+        for delay_ms in (0..300).step_by(5) {
             let [source, small, large] =
                 ["file", "small", "large"].map(|name| format!("/{delay_ms}/{name}"));
             client.create(&source, false).await.unwrap();
@@ -506,8 +507,10 @@ fn a_rename_during_quota_set_puts_no_file_in_two_separate_quotas() {
             let target = format!("{small}/file");
             let (quota, rename) =
                 tokio::join!(limit_directory, client.rename(&source, &target, false));
+            rename_counts[usize::from(rename.is_ok())] += 1;
             assert_eq!(quota.and(rename.map(drop)).unwrap_err().kind, ErrorKind::CrossQuota);
         }
+        assert!(!rename_counts.contains(&0), "the delays miss the race: {rename_counts:?}");
     });
 }
 
