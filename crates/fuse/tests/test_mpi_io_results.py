@@ -3,6 +3,7 @@
 import fcntl
 import json
 import re
+import select
 import socket
 import subprocess
 import threading
@@ -117,15 +118,27 @@ def test_threads_share_the_individual_file_pointer(run_scenario, implementation,
     assert sorted(read_integers(file)) == list(range(1, 81))
 
 
-@pytest.mark.parametrize("name", ["shared", "sieving-hint", "sequential"])
+@pytest.mark.parametrize("name", ["shared", "sieving-hint", "sequential", "external32"])
 @for_each_implementation
 def test_library_rewrites_no_byte_between_its_elements(
     run_scenario, implementation, name, path, file
 ):
     file.write(0, np.full(5, 9, np.int32))
-    run_scenario(implementation, name, path)
+    run_scenario(implementation, name, path, OMPI_MCA_fcoll="vulcan")
     assert read_integers(file) == [1, 9, 2, 9, 3]
     assert file.diff(1, file.stat().version) == [(0, 4), (8, 4), (16, 4)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a write of the layer takes no lock")
+def test_sieving_job_without_the_layer_excludes_its_writes(cluster, start_job, path, file):
+    """This process stands for that job, which writes the byte between those of the layer."""
+    job = start_job(cluster, path)
+    with path.open("r+b", buffering=0) as writer:
+        fcntl.lockf(writer, fcntl.LOCK_EX, 3)
+        job.send_command("write ab")
+        select.select([job.process.stdout], [], [], 60)
+        writer.write(b"\0-\0")
+    assert (job.read_result(), file.read().data) == ("done", b"a-b")
 
 
 def test_copies_of_the_file_type_may_interleave(run_scenario, path, file):

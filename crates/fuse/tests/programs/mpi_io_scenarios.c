@@ -1,5 +1,6 @@
 // Runs the scenario NAME on the file PATH. The arguments are NAME and PATH.
 
+#include <arpa/inet.h>
 #include <assert.h>
 #include <fcntl.h>
 #include <mpi.h>
@@ -60,6 +61,14 @@ static void write_strided_at_shared_pointer(int mode, int requests_sieving) {
     MPI_Offset displacement = mode & MPI_MODE_SEQUENTIAL ? MPI_DISPLACEMENT_CURRENT : 0;
     assert(MPI_File_set_view(file, displacement, MPI_INT, resize_type(MPI_INT, 2), "native", info) == MPI_SUCCESS);
     assert(MPI_File_write_shared(file, (int[]){1, 2, 3}, 3, MPI_INT, MPI_STATUS_IGNORE) == MPI_SUCCESS);
+    close_file();
+}
+
+// Open MPI uses data sieving only in a collective call. The conversion reverses the bytes.
+static void write_strided_external32(void) {
+    open_file(MPI_MODE_RDWR);
+    MPI_File_set_view(file, 0, MPI_INT, resize_type(MPI_INT, 2), "external32", MPI_INFO_NULL);
+    assert(MPI_File_write_all(file, (int[]){htonl(1), htonl(2), htonl(3)}, 3, MPI_INT, MPI_STATUS_IGNORE) == MPI_SUCCESS);
     close_file();
 }
 
@@ -174,6 +183,7 @@ int main(int argument_count, char **arguments) {
     else if (!strcmp(name, "shared")) write_strided_at_shared_pointer(MPI_MODE_RDWR, 0);
     else if (!strcmp(name, "sieving-hint")) write_strided_at_shared_pointer(MPI_MODE_RDWR, 1);
     else if (!strcmp(name, "sequential")) write_strided_at_shared_pointer(MPI_MODE_WRONLY | MPI_MODE_SEQUENTIAL, 0);
+    else if (!strcmp(name, "external32")) write_strided_external32();
     else if (!strcmp(name, "transpose")) transpose_matrix();
     else if (!strcmp(name, "partial-element")) write_partial_element();
     else if (!strcmp(name, "spaced-buffer")) read_into_spaced_buffer();
