@@ -13,6 +13,7 @@ Each entry has a problem, the options with their numbers, and the choice.
 - [The blocking client and the language bindings](decisions/blocking-client.md)
 - [No call holds up a log group](decisions/bounded-log-work.md)
 - [Tagged fields, and the migration to format 4](decisions/tagged-fields.md)
+- [Format version 5](decisions/format-5.md)
 - [Hedging and replica choice in the client](decisions/client-hedging.md)
 - [Cluster formation and node identity](decisions/cluster-formation.md)
 - [Distributing the cluster map](decisions/cluster-map.md)
@@ -124,12 +125,15 @@ Each entry has a symptom, its cause, the fix and the tests. Its file name states
 | [mount](bugs/mount) | The FUSE mount |
 | [mount-locks](bugs/mount-locks) | Locks on the mount |
 | [namespace](bugs/namespace) | Paths, renames and removals |
+| [quotas](bugs/quotas) | Limits of bytes and files |
 | [raft](bugs/raft) | Consensus and its files |
 | [recovery](bugs/recovery) | `node recover` |
 | [rpc](bugs/rpc) | Connections and relays |
 | [security](bugs/security) | Tokens, certificates and secrets |
 | [storage](bugs/storage) | Disks, repair, drains and removals |
+| [sync](bugs/sync) | `piecelog sync` and its archives |
 | [tests](bugs/tests) | Intermittent and weak tests |
+| [trees](bugs/trees) | The trash, tree restores and requeued jobs |
 
 Suspected bugs that were not confirmed:
 
