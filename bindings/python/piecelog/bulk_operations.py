@@ -87,7 +87,14 @@ class BulkOperations(AbstractFileSystem):
         """Rename each source, with its versions and tags. `recursive` merges directories."""
         self._reject_transaction("mv")
         pending = paths.pair_paths(
-            self, path1, self, path2, recursive, maxdepth, literal_brackets=True
+            self,
+            path1,
+            self,
+            path2,
+            recursive,
+            maxdepth,
+            literal_brackets=True,
+            find_type=self._find_move_type,
         )[::-1]
         pairs: dict[tuple[str, str], None] = {}
         merged_directories: set[str] = set()
@@ -97,10 +104,12 @@ class BulkOperations(AbstractFileSystem):
             if source == target and (source == only_source or not paths.is_single_path(path2)):
                 continue
             can_merge = is_directory and source != target
-            must_merge = can_merge and (depth is not None or (recursive and self.isdir(target)))
+            must_merge = can_merge and (
+                depth is not None or (recursive and self._find_move_type(target) == "directory")
+            )
             if must_merge and self._find_entry_kind(source) != "link":
                 merged_directories.add(source)
-                pending += paths.list_children(self, transfer)
+                pending += paths.list_children(self, transfer, follows_links=False)
             else:
                 pairs[source, target] = None
         reject_conflicts(pairs, is_one_file_system=True)
@@ -137,6 +146,16 @@ class BulkOperations(AbstractFileSystem):
         with suppress(FileNotFoundError, NotADirectoryError, piecelog.InvalidArgumentError):
             return self.client.get_entry_kind(path)
         return None
+
+    def _find_move_type(self, path: str) -> str | None:
+        """Return the `type` of `path`, which is "other" for a link to an ended tag or version."""
+        try:
+            entry_type: str | None = self._find_type(path)
+        except piecelog.VersionExpiredError:
+            if self._find_entry_kind(path) != "link":
+                raise
+            return "other"
+        return entry_type
 
     def _has_entry(self, path: str) -> bool:
         """Unlike `exists`, return true for a link whose target is missing."""

@@ -42,7 +42,12 @@ class LinkResolver:
     def resolve_entry(self, path: str) -> ResolvedPath:
         """Return the entry `path` itself, also if it is a link."""
         parent, name = posixpath.split(path)
-        names, directory, dependencies, link_count = parent.split("/")[::-1], "/", {"/"}, 0
+        directory, dependencies = self.resolve_path(parent)
+        return ResolvedPath(posixpath.join(directory, name), dependencies)
+
+    def resolve_path(self, path: str) -> ResolvedPath:
+        """Return the entry that `path` leads to, which need not exist."""
+        names, directory, dependencies, link_count = path.split("/")[::-1], "/", {"/"}, 0
         while names:
             child = posixpath.normpath(posixpath.join(directory, names.pop()))
             dependencies.add(child)
@@ -52,7 +57,7 @@ class LinkResolver:
             else:
                 link_count += 1
                 names += target.split("/")[::-1]
-        return ResolvedPath(posixpath.join(directory, name), dependencies)
+        return ResolvedPath(directory, dependencies)
 
     def _find_link_target(self, path: str) -> str | None:
         if posixpath.dirname(path) in self.missing_paths:
@@ -128,7 +133,10 @@ def _identify_files(paths: list[str], client: piecelog.Client | None) -> list[Ha
     entries = [resolver.resolve_entry(path).path for path in paths]
     candidates = [path for path in entries if posixpath.dirname(path) not in resolver.missing_paths]
     file_ids = {path: file_id for path, file_id, _ in client._stat_files(candidates)}
-    return [file_ids.get(path, path) for path in entries]
+    # A path without a file can be a link to a file that an earlier copy creates.
+    return [
+        file_ids[path] if path in file_ids else resolver.resolve_path(path).path for path in entries
+    ]
 
 
 def _identify_local_file(path: str) -> Hashable:

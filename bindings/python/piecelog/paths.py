@@ -9,7 +9,7 @@ from __future__ import annotations
 import glob
 import posixpath
 import re
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from itertools import compress
 from os import PathLike
 from typing import Any, NamedTuple
@@ -113,11 +113,20 @@ def pair_paths(
     recursive: bool,
     maxdepth: int | None,
     literal_brackets: bool = False,
+    find_type: Callable[[str], str | None] | None = None,
 ) -> list[Transfer]:
     """Return a transfer for each path that `sources` names or matches, by the rules of `cp`.
 
-    A pattern matches directories only if `recursive` is set.
+    A pattern matches directories only if `recursive` is set. `find_type` replaces `isdir` and
+    `exists` of both file systems, and returns `None` for a missing path.
     """
+
+    def check_directory(fs: AbstractFileSystem, path: str) -> bool:
+        return find_type(path) == "directory" if find_type else bool(fs.isdir(path))
+
+    def check_existence(path: str) -> bool:
+        return find_type(path) is not None if find_type else bool(source_fs.exists(path))
+
     source_paths, target_paths = list_arguments(sources), list_arguments(targets)
     if not is_single_path(targets):
         if is_single_path(sources):
@@ -132,11 +141,13 @@ def pair_paths(
             map(target_fs._strip_protocol, target_paths),
             strict=True,
         )
-        return [Transfer(*pair, source_fs.isdir(pair[0]), maxdepth) for pair in pairs]
+        return [Transfer(*pair, check_directory(source_fs, pair[0]), maxdepth) for pair in pairs]
 
     target = target_fs._strip_protocol(target_paths[0])
     is_target_directory = (
-        not is_single_path(sources) or target_paths[0].endswith("/") or target_fs.isdir(target)
+        not is_single_path(sources)
+        or target_paths[0].endswith("/")
+        or check_directory(target_fs, target)
     )
     transfers: list[Transfer] = []
     has_match = False
@@ -144,8 +155,8 @@ def pair_paths(
         matches = match_pattern(source_fs, path, maxdepth, literal_brackets)
         if matches is None:
             source = source_fs._strip_protocol(path)
-            is_directory = source_fs.isdir(source)
-            has_match = has_match or not recursive or source_fs.exists(source)
+            is_directory = check_directory(source_fs, source)
+            has_match = has_match or not recursive or check_existence(source)
             selects_content = is_directory and posixpath.basename(path) in ("", ".")
             keeps_name = is_target_directory and not selects_content
             new_path = posixpath.join(target, posixpath.basename(source)) if keeps_name else target
@@ -181,12 +192,15 @@ def _pair_matches(
             yield Transfer(path, target, is_directory, maxdepth)
 
 
-def list_children(fs: AbstractFileSystem, directory: Transfer) -> list[Transfer]:
+def list_children(
+    fs: AbstractFileSystem, directory: Transfer, follows_links: bool = True
+) -> list[Transfer]:
     return [
         Transfer(
             info["name"],
             posixpath.join(directory.target, posixpath.basename(info["name"])),
-            info["type"] == "directory" or (info["type"] == "other" and fs.isdir(info["name"])),
+            info["type"] == "directory"
+            or (follows_links and info["type"] == "other" and fs.isdir(info["name"])),
             reduce_depth(directory.maxdepth),
             directory.link_count + bool(info.get("islink")),
         )

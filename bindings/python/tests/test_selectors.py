@@ -135,3 +135,62 @@ def test_a_tree_that_format_version_4_has_pickled_is_read(client, directory):
     vars(old_tree).update(client=client, directory=directory, name="step", version=expected.version)
     tree = pickle.loads(pickle.dumps(old_tree))
     assert (tree.path, tree.pin("grid").read(0, 4)) == (expected.path, b"data")
+
+
+def test_a_dangling_link_hides_no_conflict(fs, client, run):
+    client.create_symbolic_link("new", f"{run}/link")
+    with pytest.raises(piecelog.InvalidArgumentError, match="overlaps"):
+        fs.copy([f"{run}/0", f"{run}/1"], [f"{run}/new", f"{run}/link"])
+    assert not fs.exists(f"{run}/new")
+
+
+@pytest.mark.parametrize("recursive", [False, True])
+def test_a_link_to_an_ended_tag_is_moved_and_replaced(fs, client, directory, run, recursive):
+    client.add_directory_tag(run, "step")
+    links, other = f"{directory}/links", f"{directory}/other"
+    for path in f"{links}/first", f"{links}/second", f"{other}/third":
+        client.create_symbolic_link("../run@step", path)
+    client.remove_directory_tag(run, "step")
+    fs.mv(f"{links}/first", f"{links}/moved", recursive=recursive)
+    fs.mv([f"{links}/moved"], [f"{links}/listed"], recursive=recursive)
+    fs.mv(f"{links}/listed", f"{links}/second", recursive=recursive)
+    fs.mv([links], [other], recursive=True)
+    assert fs.ls(other, detail=False) == [f"{other}/second", f"{other}/third"]
+    assert client.read_link(f"{other}/second") == "../run@step"
+    with pytest.raises(piecelog.VersionExpiredError):
+        fs.mv(f"{run}@step/0", f"{directory}/file", recursive=recursive)
+
+
+@pytest.mark.parametrize("target", ["base@step/0", "base/0@1"])
+def test_a_link_to_a_selector_is_not_absent_within_a_tag(fs, client, directory, run, target):
+    fs.pipe_file(f"{run}/base/0", b"data")
+    client.add_directory_tag(f"{run}/base", "step")
+    client.create_symbolic_link(target, f"{run}/link")
+    client.create_symbolic_link("base", f"{run}/parent")
+    client.add_directory_tag(run, "final")
+    assert fs.cat_file(f"{run}/link") == b"data"
+    with pytest.raises(piecelog.InvalidArgumentError):
+        fs.cat_file(f"{run}@final/link")
+    with pytest.raises(piecelog.InvalidArgumentError):
+        fs.copy(f"{run}@final", f"{directory}/copy", recursive=True)
+    assert not fs.exists(f"{run}@final/parent/user@host")
+
+
+@pytest.mark.parametrize("parent", ["", "/base"])
+def test_a_restore_creates_an_entry_that_is_named_like_a_selector(fs, client, run, parent):
+    entry = f"{run}{parent}/@daily"
+    fs.pipe_file(f"{entry}/job", b"data")
+    for path in {run + parent, run}:
+        client.add_directory_tag(path, "daily")
+    client.remove_tree(entry)
+    client.open_tree(run).restore()
+    assert fs.cat_file(f"{entry}/job") == b"data"
+
+
+@pytest.mark.xfail(strict=True, reason="only a path with a selector is checked for former tags")
+def test_a_removed_link_to_a_tag_is_not_absent(fs, client, directory, run):
+    client.add_directory_tag(run, "step")
+    client.create_symbolic_link("run@step", link := f"{directory}/published")
+    client.remove(link)
+    with pytest.raises(piecelog.VersionExpiredError):
+        fs.cat_file(f"{link}/0")

@@ -144,3 +144,22 @@ def test_all_clients_agree(cluster, top, start_mount, run_program, tmp_path, is_
         if actual != (ABSENT if name == "mount" and case in LINK_CASES else case[1 + is_restricted])
     ]
     assert differences == []
+
+
+@pytest.mark.parametrize(
+    ("tagged_mode", "live_mode", "expected_mode"),
+    [(0o600, 0o644, 0o600), (0o644, 0o600, 0o600), (0o644, 0o644, 0o644)],
+)
+def test_a_copy_of_a_tagged_file_is_limited_by_both_modes(
+    client, fs, directory, start_mount, tagged_mode, live_mode, expected_mode
+):
+    fs.pipe_file(f"{directory}/run/settings", b"secret")
+    top = start_mount().path / directory[1:]
+    (top / "run/settings").chmod(tagged_mode)
+    client.add_directory_tag(f"{directory}/run", "step")
+    fs.pipe_file(f"{directory}/run/settings", b"public")
+    (top / "run/settings").chmod(live_mode)
+    fs.copy(f"{directory}/run@step/settings", f"{directory}/tagged")
+    fs.copy(f"{directory}/run/settings", f"{directory}/live")
+    modes = [(top / name).stat().st_mode & 0o777 for name in ("tagged", "live")]
+    assert modes == [expected_mode, live_mode]

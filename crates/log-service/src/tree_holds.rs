@@ -47,12 +47,14 @@ async fn hold_versions(
 
 async fn list_holding_trees(
     group: Arc<LogGroup>,
-    ListHoldingTrees { file, version }: ListHoldingTrees,
+    ListHoldingTrees { file, version, includes_retained }: ListHoldingTrees,
 ) -> Result<Vec<Version>, RpcError> {
     group.replica.wait_for_read_barrier().await?;
     let holds = {
         let state = group.replica.read_state();
-        state.is_only_held(file.id, version).then(|| state.tree_holds().clone())
+        let is_listed = state.is_only_held(file.id, version)
+            || (includes_retained && state.is_superseded(file.id, version));
+        is_listed.then(|| state.tree_holds().clone())
     };
     Ok(holds.map_or(Vec::new(), |holds| holds.list_holding_trees(file.id, version)))
 }

@@ -235,4 +235,7 @@ pub struct EndTrees {
 pub struct ListHoldingTrees {
     pub file: FileKey,
     pub version: Version,
+    /// Also lists the trees of a superseded version that the history or a tag of the file retains.
+    #[serde(default)]
+    pub includes_retained: bool,
 }

@@ -77,12 +77,8 @@ impl RootService {
         {
             return Ok(());
         }
-        let request = ListHoldingTrees { file, version: *version };
-        let trees = self.context.call_group(file.group, &request).await.map_err(|error| {
-            RpcError::Refused(format!(
-                "the log group of the clone's source does not answer: {error}"
-            ))
-        })?;
+        let request = ListHoldingTrees { file, version: *version, includes_retained: false };
+        let trees = self.list_holding_trees(request).await?;
         if !trees.is_empty()
             && !self.is_tagged_readable(scope.clone(), file, *version, trees).await?
         {
@@ -91,7 +87,19 @@ impl RootService {
         Ok(())
     }
 
-    /// Gives a clone without a `creation_mode` the attributes of its source.
+    async fn list_holding_trees(
+        &self,
+        request: ListHoldingTrees,
+    ) -> Result<Vec<Version>, RpcError> {
+        self.context.call_group(request.file.group, &request).await.map_err(|error| {
+            RpcError::Refused(format!(
+                "the log group of the clone's source does not answer: {error}"
+            ))
+        })
+    }
+
+    /// Gives a clone without a `creation_mode` the attributes of its source. If a tree holds that version
+    /// and it is superseded, both its tagged mode and the live one limit the clone, as they limit a read.
     pub(super) async fn set_clone_attributes(
         &self,
         ChangeNamespace { change, options, .. }: &mut ChangeNamespace,
@@ -102,13 +110,31 @@ impl RootService {
             return Ok(());
         };
         let namespace = self.query_latest(|state| state.namespace.clone()).await?;
-        if let Ok(inode) = namespace.tree.get_inode(&InodeId::from(source.id).into()) {
-            copy_clone_attributes(options, &inode, &namespace.tree.get_details(inode.id));
-            return Ok(());
+        let live_inode = namespace.tree.get_inode(&InodeId::from(source.id).into()).ok();
+        let mut trees = Vec::new();
+        if let Some(inode) = &live_inode {
+            copy_clone_attributes(options, inode, &namespace.tree.get_details(inode.id));
+            if namespace.has_directory_tags()
+                && self.context.cluster_router.get_map().has_format_version(5)
+            {
+                let request = ListHoldingTrees { file: source, version, includes_retained: true };
+                trees = self.list_holding_trees(request).await?;
+            }
+            if trees.is_empty() {
+                return Ok(());
+            }
         }
-        let find_entry = move |tags: &mut ScopedTags| tags.find_version(source, version);
+        let mut mode_mask = options.creation_mode.unwrap_or(0o777);
+        let find_entry = move |tags: &mut ScopedTags| tags.find_version(source, version, &trees);
         match self.query_scoped_tags(namespace, Arc::default(), find_entry).await? {
-            Some(entry) => copy_clone_attributes(options, &entry.inode, &entry.details),
+            Some(entry) => {
+                if live_inode.is_some_and(|inode| inode.owner != entry.inode.owner) {
+                    // The bits of the two modes apply to different users.
+                    mode_mask &= 0o700;
+                }
+                copy_clone_attributes(options, &entry.inode, &entry.details);
+                options.creation_mode = options.creation_mode.map(|mode| mode & mode_mask);
+            }
             // Only a pin keeps the source, whose mode is no longer known.
             None => options.creation_mode = Some(0o600),
         }

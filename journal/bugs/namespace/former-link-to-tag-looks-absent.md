@@ -10,6 +10,6 @@
 
 **Still open.** If the directory of the link is renamed, and is created again or does not contain the link's target, the old path looks absent. Finding the links below a renamed directory takes unbounded work in one command, and recording a path when it is read would let readers fill the set. An unrestricted token that removes a link which a restricted one has planted makes the names of the target's tags probeable.
 
-**Cost.** Each such link copies the ranges of its target, within the existing limit of 4 MiB.
+**Cost.** Each such link copies the ranges of its target, within [a budget](link-removal-stalls-root.md).
 
 **Tests.** `a_former_path_of_a_tag_through_a_symbolic_link_is_never_absent`, `a_path_that_has_led_to_a_tag_through_links_is_never_absent`. `a_former_path_of_a_tag_through_a_link_in_a_replaced_directory_is_not_absent` is expected to fail.

@@ -61,6 +61,10 @@ impl LogState {
             && self.files.get(&file).is_some_and(|file| file.is_only_held(version))
     }
 
+    pub fn is_superseded(&self, file: FileId, version: Version) -> bool {
+        self.files.get(&file).is_some_and(|file| version < file.versions.get_latest())
+    }
+
     pub fn has_tree_hold(&self, tree: Version, file: FileId) -> bool {
         self.tree_holds.versions.contains_key(&(tree.0, file))
     }

@@ -9,6 +9,7 @@ use piecelog_proto::directory_tags::{
 use piecelog_proto::log::VersionSelector;
 use piecelog_proto::namespace::{EntryKey, Location};
 use piecelog_proto::publication::{MAX_PAGE_ITEMS, TagPattern, validate_tag_pattern};
+use piecelog_proto::selector::split_selected_name;
 use piecelog_proto::{Error, FORMAT_VERSION, InodeId, Result, Version, format_error, require};
 
 use super::chunks::get_top_key;
@@ -203,7 +204,11 @@ impl DirectoryTags {
             || format_error!(NotFound, "{location} does not exist in the directory tag");
         let mut names = Vec::from_iter(names.iter().rev().map(|&name| name.to_owned()));
         let (mut ancestry, mut link_count) = (Vec::<(String, TaggedEntry)>::new(), 0);
+        // The first `own_name_count` of `names` are not from the target of a link.
+        let mut own_name_count = names.len();
         while let Some(name) = names.pop() {
+            let is_from_link = names.len() >= own_name_count;
+            own_name_count = own_name_count.min(names.len());
             let directory = ancestry.last().map(|(_, entry)| &entry.inode);
             directory.map_or(Ok(()), |inode| require_directory(inode, location))?;
             let key = EntryKey::new(directory.map_or(base, |inode| inode.id), &name);
@@ -217,7 +222,15 @@ impl DirectoryTags {
                     );
                     continue;
                 }
-                _ => self.find_entry(tree, &key)?.ok_or_else(describe_absence)?,
+                _ => {
+                    let entry = self.find_entry(tree, &key)?;
+                    require!(
+                        entry.is_some() || !is_from_link || split_selected_name(&name).is_none(),
+                        "the target of a symbolic link in {location} has the selector {name:?}, \
+                         which cannot be followed within a directory tag"
+                    );
+                    entry.ok_or_else(describe_absence)?
+                }
             };
             let is_followed = location.links.follows_link(names.is_empty());
             match entry.details.link_target.as_deref().filter(|_| is_followed) {

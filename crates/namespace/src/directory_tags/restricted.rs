@@ -35,6 +35,10 @@ pub struct ScopedTags<'a> {
 }
 
 impl Namespace {
+    pub fn has_directory_tags(&self) -> bool {
+        !self.directory_tags.trees.is_empty()
+    }
+
     pub fn restrict_tags<'a>(
         &'a self,
         scope: &'a TokenScope,
@@ -125,9 +129,16 @@ impl ScopedTags<'_> {
     }
 
     /// Returns the entry of `version` of `file` in the newest tree that has it, whatever the token may see.
-    pub fn find_version(&mut self, file: FileKey, version: Version) -> Result<Option<TaggedEntry>> {
+    /// `holding_trees` is as in [`Self::is_readable`].
+    pub fn find_version(
+        &mut self,
+        file: FileKey,
+        version: Version,
+        holding_trees: &[Version],
+    ) -> Result<Option<TaggedEntry>> {
         for &tree in self.namespace.directory_tags.trees.keys().rev() {
-            if let Some((_, entry)) = self.find_entries(tree, file.id.into())?.pop()
+            if (holding_trees.is_empty() || holding_trees.binary_search(&tree.version).is_ok())
+                && let Some((_, entry)) = self.find_entries(tree, file.id.into())?.pop()
                 && entry.get_file_version() == Some((file, version))
             {
                 return Ok(Some(entry));

@@ -2,13 +2,15 @@
 //!
 //! A reader such as Zarr takes an absent file for an empty one, so such a path must never look absent
 //! again. The set forgets nothing. At its memory limit it merges neighbors into ranges, after which a
-//! selector that lies between two former ones counts as one too.
+//! selector that lies between two former ones counts as one too. So does a copy of ranges to another
+//! path beyond its budget, which bounds the work of a command.
 
 use std::cmp::{Ordering, Reverse};
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
 use piecelog_proto::access::TokenScope;
+use piecelog_proto::limits::MAX_PATH_BYTES;
 use piecelog_proto::log::VersionSelector;
 use piecelog_proto::namespace::{LinkPolicy, Location, NamespaceChange};
 use piecelog_proto::publication::TagPattern;
@@ -21,6 +23,12 @@ use crate::Namespace;
 use crate::tree::{Expansion, join_names};
 
 const MAX_BYTE_COUNT: usize = 4 << 20;
+/// The budget for the copied ranges of a moved directory. An exchange moves two.
+const MAX_MOVE_BYTE_COUNT: usize = 512 << 10;
+/// The budget for the copied ranges of a link. One step of a tree removal has up to 256 links.
+const MAX_LINK_BYTE_COUNT: usize = 4 << 10;
+/// Keeps repeated copies from lengthening the bounds of a covering range without limit.
+const MAX_COVERING_BYTE_COUNT: usize = 2 * MAX_PATH_BYTES;
 /// Bounds the work for a path whose missing names often contain `@`.
 const MAX_CHECKED_SELECTOR_COUNT: usize = 16;
 /// The memory of a range beyond the text of its bounds.
@@ -111,13 +119,44 @@ impl TaggedPaths {
         }
     }
 
-    /// Returns the ranges at and below the directory `source`, with `target` in place of that path.
-    fn translate_ranges(&self, source: &str, target: &str) -> Vec<Range<Key>> {
-        let translate = |key: &Key| Key(format!("{target}{}", &key.0[source.len()..]).into());
-        let mut ranges = Vec::new();
-        for bounds in [SEPARATOR, '/'].map(|next| build_prefix_range(&format!("{source}{next}"))) {
-            ranges.extend(self.ranges.overlapping(&bounds).map(|Range { start, end }| {
-                translate(start.max(&bounds.start))..translate(end.min(&bounds.end))
+    /// Returns the ranges at and below the directories `sources`, with `target` in place of those paths.
+    /// Beyond `max_byte_count`, one range covers the remainder at `target`, and one that below it.
+    fn translate_ranges(
+        &self,
+        sources: &[String],
+        target: &str,
+        max_byte_count: usize,
+    ) -> Vec<Range<Key>> {
+        let (mut ranges, mut byte_count) = (Vec::new(), 0);
+        for next in [SEPARATOR, '/'] {
+            let mut covering_range: Option<Range<Key>> = None;
+            for source in sources {
+                let bounds = build_prefix_range(&format!("{source}{next}"));
+                let translate_key =
+                    |key: &Key| Key(format!("{target}{}", &key.0[source.len()..]).into());
+                let mut overlaps = self.ranges.overlapping(&bounds);
+                while let Some(range) = overlaps.next() {
+                    let start = translate_key((&range.start).max(&bounds.start));
+                    let end = translate_key((&range.end).min(&bounds.end));
+                    byte_count += count_bytes(&start, &end);
+                    if byte_count <= max_byte_count {
+                        ranges.push(start..end);
+                        continue;
+                    }
+                    let last_range = overlaps.next_back().unwrap_or(range);
+                    let end = translate_key((&last_range.end).min(&bounds.end));
+                    covering_range = Some(match covering_range {
+                        Some(other) => start.min(other.start)..end.max(other.end),
+                        None => start..end,
+                    });
+                    break;
+                }
+            }
+            ranges.extend(covering_range.map(|range| {
+                match count_bytes(&range.start, &range.end) <= MAX_COVERING_BYTE_COUNT {
+                    true => range,
+                    false => build_prefix_range(&format!("{target}{next}")),
+                }
             }));
         }
         ranges
@@ -192,7 +231,8 @@ impl Namespace {
             tree.get_entry_inode(source).is_ok_and(|inode| inode.is_directory())
         });
         let ranges = Vec::from_iter(moves.flat_map(|(source, target)| {
-            paths.translate_ranges(&tree.describe_entry(source), &tree.describe_entry(target))
+            let (sources, target) = ([tree.describe_entry(source)], tree.describe_entry(target));
+            paths.translate_ranges(&sources, &target, MAX_MOVE_BYTE_COUNT)
         }));
         paths.insert_ranges(ranges);
     }
@@ -213,12 +253,12 @@ impl Namespace {
             {
                 // A further link on the way may have had other targets before.
                 let link_path = tree.describe_entry(location);
-                for (path, names) in link_forms.into_iter().chain([final_form]) {
-                    let target = join_names(&path, &names);
-                    if target != link_path {
-                        paths.insert_ranges(paths.translate_ranges(&target, &link_path));
-                    }
-                }
+                let forms = link_forms.into_iter().chain([final_form]);
+                let mut sources =
+                    Vec::from_iter(forms.map(|(path, rest)| join_names(&path, &rest)));
+                sources.retain(|source| *source != link_path);
+                let ranges = paths.translate_ranges(&sources, &link_path, MAX_LINK_BYTE_COUNT);
+                paths.insert_ranges(ranges);
             }
         }
     }
@@ -320,6 +360,42 @@ mod tests {
     }
 
     #[test]
+    fn a_copy_beyond_its_budget_covers_all_names() {
+        let mut paths = TaggedPaths::default();
+        let suffixes = ["", "/first", "/second"];
+        for (suffix, index) in suffixes.iter().flat_map(|suffix| (0..500).map(move |n| (suffix, n)))
+        {
+            insert_tag(&mut paths, &format!("/run{suffix}"), &format!("step-{index}"));
+        }
+        insert_tag(&mut paths, "/old", "alpha");
+        insert_tag(&mut paths, "/sibling", "final");
+        let sources = ["/run".into(), "/old".into()];
+        let ranges = paths.translate_ranges(&sources, "/link", MAX_LINK_BYTE_COUNT);
+        assert!(ranges.len() <= MAX_LINK_BYTE_COUNT / RANGE_OVERHEAD_BYTES + 2);
+        paths.insert_ranges(ranges);
+        for path in suffixes.map(|suffix| format!("/link{suffix}")) {
+            assert!((0..500).all(|index| contains_text(&paths, &path, &format!("step-{index}"))));
+        }
+        assert!(contains_text(&paths, "/link", "alpha"));
+        for (path, text) in [("/link", "step-500"), ("/link/third", "host"), ("/link2", "step-1")] {
+            assert!(!contains_text(&paths, path, text), "{path}@{text}");
+        }
+    }
+
+    #[test]
+    fn links_to_an_ancestor_grow_the_set_linearly() {
+        let mut paths = TaggedPaths::default();
+        insert_tag(&mut paths, "/run", "step");
+        for index in 0..60 {
+            let (link, byte_count) = (format!("/run/member{index}/cycle"), paths.byte_count);
+            let ranges = paths.translate_ranges(&["/run".into()], &link, MAX_LINK_BYTE_COUNT);
+            paths.insert_ranges(ranges);
+            assert!(paths.byte_count - byte_count <= MAX_LINK_BYTE_COUNT + MAX_COVERING_BYTE_COUNT);
+            assert!(contains_text(&paths, &link, "step"));
+        }
+    }
+
+    #[test]
     fn merged_paths_keep_their_names_through_a_rename() {
         let mut paths = TaggedPaths::default();
         let get_path = |top, index: u64| format!("{top}/{:0200x}", index.pow(3));
@@ -327,7 +403,7 @@ mod tests {
             insert_tag(&mut paths, &get_path("/a1", index), "final");
         }
         insert_tag(&mut paths, "/a10", "final");
-        paths.insert_ranges(paths.translate_ranges("/a1", "/z2"));
+        paths.insert_ranges(paths.translate_ranges(&["/a1".into()], "/z2", MAX_MOVE_BYTE_COUNT));
         assert!(paths.byte_count <= MAX_BYTE_COUNT);
         for top in ["/a1", "/z2"] {
             assert!((0..12_000).all(|index| contains_text(&paths, &get_path(top, index), "final")));

@@ -239,3 +239,21 @@ fn the_rules_for_selectors_apply_only_from_feature_level_5() {
         assert_eq!(fixture.apply_change(build_remove("/published/grid")), Err(expected));
     }
 }
+
+#[test]
+fn the_removal_of_links_to_an_ancestor_records_a_bounded_number_of_bytes() {
+    let mut fixture = Fixture::new();
+    fixture.create_file("/run/grid");
+    fixture.add_tag("step", 2).unwrap();
+    let links = Vec::from_iter((0..12).map(|index| format!("/run/member{index}/cycle")));
+    for link in &links {
+        let (location, target) = (parse_path(link), "..".into());
+        fixture.apply_change(NamespaceChange::CreateSymbolicLink { location, target }).unwrap();
+    }
+    for link in &links {
+        fixture.apply_change(build_remove(link)).unwrap();
+    }
+    let byte_count = format!("{:?}", fixture.namespace.directory_tags).len();
+    assert!(byte_count < 200_000, "the debug output of the tags has {byte_count} bytes");
+    fixture.check_snapshot();
+}
