@@ -194,3 +194,41 @@ def test_a_removed_link_to_a_tag_is_not_absent(fs, client, directory, run):
     client.remove(link)
     with pytest.raises(piecelog.VersionExpiredError):
         fs.cat_file(f"{link}/0")
+
+
+@pytest.mark.parametrize(
+    "kind",
+    [
+        "file",
+        pytest.param(
+            "link",
+            marks=pytest.mark.xfail(
+                strict=True,
+                raises=piecelog.InvalidArgumentError,
+                reason="the client recreates a link with an ordinary change",
+            ),
+        ),
+    ],
+)
+def test_the_trash_restores_an_entry_that_is_named_like_a_selector(fs, client, run, kind):
+    client.set_trash_policy(run, retention=3600, all_files=True)
+    entry = f"{run}/@daily"
+    if kind == "file":
+        fs.pipe_file(entry, b"new")
+    else:
+        client.create_symbolic_link("0", entry)
+    client.add_directory_tag(run, "daily")
+    client.remove(entry)
+    assert client.restore_from_trash(entry) == [entry]
+    assert fs.cat_file(entry) == b"new"
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=piecelog.VersionNotFoundError,
+    reason="a missing `@NAME` is a selector in any directory with tags",
+)
+def test_a_missing_name_with_a_leading_at_sign_is_not_found(fs, client, run):
+    client.add_directory_tag(run, "step")
+    with pytest.raises(FileNotFoundError):
+        fs.cat_file(f"{run}/@types/index")

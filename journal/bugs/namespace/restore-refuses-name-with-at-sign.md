@@ -6,6 +6,8 @@
 
 **Cause.** A regression of [`DIRECTORY/@TAG`](selector-after-slash.md), whose protection also refused the creations of a restore.
 
-**Fix.** For a change whose location follows no links, as those of a restore and of `sync` do, `@NAME` below the root directory is an ordinary name. Dropping the protection would have let a mistaken write hide the tag.
+**Fix.** For a change whose location follows no links, as those of a restore and of `sync` do, and for a file from the trash, `@NAME` below the root directory is an ordinary name. Dropping the protection would have let a mistaken write hide the tag.
 
-**Test.** `test_a_restore_creates_an_entry_that_is_named_like_a_selector`.
+**Still open.** `trash restore` cannot recreate such a name for a symbolic link, an empty directory or a further hard link, since it sends ordinary changes for them. A missing `@types/x` in a directory with tags gives `VersionNotFound` instead of `NotFound`.
+
+**Tests.** `test_a_restore_creates_an_entry_that_is_named_like_a_selector`, `test_the_trash_restores_an_entry_that_is_named_like_a_selector`. Its case `link` and `test_a_missing_name_with_a_leading_at_sign_is_not_found` are expected to fail.

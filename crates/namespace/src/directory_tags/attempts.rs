@@ -333,7 +333,7 @@ impl Namespace {
         }
         for location in change.list_locations() {
             if let Some((directory, selector, _)) =
-                self.split_changed_location(location, feature_level)
+                self.split_changed_location(change, location, feature_level)
                 && tags.select_tree(directory, &selector, Version(0)).is_ok()
             {
                 return Err(format_error!(

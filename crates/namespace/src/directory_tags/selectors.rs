@@ -41,15 +41,17 @@ impl Namespace {
         is_selector.then_some((directory, selector, names))
     }
 
-    /// Like [`Self::split_tagged_location`], except that `@NAME` below the root is an ordinary name in a
-    /// location that follows no links. Copies of trees use those, for entries that have existed.
+    /// Like [`Self::split_tagged_location`], except that `@NAME` below the root is an ordinary name for
+    /// `RestoreFile`, and in a location that follows no links. Both recreate entries that have existed.
     pub(super) fn split_changed_location<'a>(
         &'a self,
+        change: &NamespaceChange,
         location: &'a Location,
         feature_level: u32,
     ) -> Option<(InodeId, VersionSelector, Vec<&'a str>)> {
         let parts = self.split_tagged_location(location, feature_level)?;
-        let is_ordinary_name = location.links == LinkPolicy::Never
+        let is_restore = matches!(change, NamespaceChange::RestoreFile { .. });
+        let is_ordinary_name = (is_restore || location.links == LinkPolicy::Never)
             && parts.0 != InodeId::ROOT
             && self.split_at_selector(location)?.entry.path.as_str() == "/";
         (!is_ordinary_name).then_some(parts)
