@@ -92,7 +92,7 @@ static int open_writable_file(MPI_Comm communicator, const char *name, int mode,
     }
     if (!result.is_on_mount) return MPI_SUCCESS;
 
-    OpenFile file = {.handle = *handle, .pin_descriptor = -1};
+    OpenFile file = {.handle = *handle};
     if (!result.lacks_native_file) {
         file.native = native, file.is_readable = mode & MPI_MODE_RDWR;
         file.view = decode_datatype(MPI_BYTE), file.element_bytes = 1;
@@ -103,36 +103,96 @@ static int open_writable_file(MPI_Comm communicator, const char *name, int mode,
     return PMPI_File_set_info(*handle, MPI_INFO_NULL);
 }
 
-// Each rank would select a version by itself, so all open a name of the one that rank 0 has pinned.
-// If a rank has no such name, its path has led to another file, as it can on any file system.
-static int open_read_only_file(MPI_Comm communicator, const char *name, int mode, MPI_Info info, MPI_File *handle) {
-    int rank, rank_count, descriptor = -1;
-    PMPI_Comm_rank(communicator, &rank);
-    PMPI_Comm_size(communicator, &rank_count);
+// Returns a form of `name` that selects `version` and that the library accepts, or NULL. The caller frees it.
+static char *find_version_name(const char *name, const VersionDescription version) {
+    // Open MPI appends ".locktest." and the rank to a name, in a buffer of 256 bytes.
+    enum { MAX_OPEN_MPI_NAME_BYTES = 235 };
     const char *path = remove_driver_prefix(name);
-    VersionDescription version = {0};
-    if (rank_count > 1) {
-        // The version must include what each rank has written before its call.
-        PMPI_Barrier(communicator);
-        if (rank == 0) descriptor = piecelog_mpiio_pin_version(path, version);
-        PMPI_Bcast(version, sizeof version, MPI_CHAR, 0, communicator);
+    char *version_path = piecelog_mpiio_find_version_path(path, version), *version_name = NULL;
+    if (!version_path) return NULL;
+    // ROMIO takes the text before the first colon for the name of a driver.
+    bool needs_prefix = IS_ROMIO && path == name && strchr(version_path, ':');
+    size_t prefix_bytes = needs_prefix ? strlen("ufs:") : path - name;
+    size_t name_bytes = prefix_bytes + strlen(version_path);
+    if (IS_ROMIO || name_bytes <= MAX_OPEN_MPI_NAME_BYTES) {
+        version_name = allocate_array(name_bytes, 1);
+        strcpy(mempcpy(version_name, needs_prefix ? "ufs:" : name, prefix_bytes), version_path);
     }
-    char *version_name = NULL;
-    if (version[0]) {
-        char *version_path = piecelog_mpiio_find_version_path(path, version);
-        int has_paths = version_path != NULL;
-        PMPI_Allreduce(MPI_IN_PLACE, &has_paths, 1, MPI_INT, MPI_MIN, communicator);
-        if (has_paths) {
-            version_name = allocate_array(path - name + strlen(version_path), 1);
-            strcpy(mempcpy(version_name, name, path - name), version_path);
+    free(version_path);
+    return version_name;
+}
+
+static bool is_true_on_all_ranks(MPI_Comm communicator, int condition) {
+    PMPI_Allreduce(MPI_IN_PLACE, &condition, 1, MPI_INT, MPI_LAND, communicator);
+    return condition;
+}
+
+// Returns MPI_FILE_NULL after a failure, which the error handler of the program does not see.
+static MPI_File try_open_file(MPI_Comm communicator, const char *name, int mode, MPI_Info info) {
+    MPI_File handle;
+    MPI_Errhandler handler;
+    PMPI_File_get_errhandler(MPI_FILE_NULL, &handler);
+    bool has_handler = handler != MPI_ERRORS_RETURN;
+    if (has_handler) PMPI_File_set_errhandler(MPI_FILE_NULL, MPI_ERRORS_RETURN);
+    int error = FORWARD(open, communicator, name, mode, info, &handle);
+    if (has_handler) PMPI_File_set_errhandler(MPI_FILE_NULL, handler);
+    if (error == MPI_SUCCESS) PMPI_File_set_errhandler(handle, handler);
+    PMPI_Errhandler_free(&handler);
+    return is_true_on_all_ranks(communicator, error == MPI_SUCCESS) ? handle : MPI_FILE_NULL;
+}
+
+// Replaces the handle of `file` with one of `version`, unless `name` has led to another file on some rank.
+static void reopen_version(MPI_Comm communicator, const char *name, int mode, MPI_Info info,
+                           const VersionDescription version, OpenFile *file) {
+    char *version_name = find_version_name(name, version);
+    if (is_true_on_all_ranks(communicator, version_name != NULL)) {
+        MPI_File handle = file->unused_handle = try_open_file(communicator, version_name, mode, info);
+        // After a rename, the same name selects a version of another file, which may be incomplete.
+        char *confirmed_name = handle == MPI_FILE_NULL ? NULL : find_version_name(name, version);
+        if (is_true_on_all_ranks(communicator, confirmed_name && strcmp(confirmed_name, version_name) == 0)) {
+            file->unused_handle = file->handle;
+            file->handle = handle;
         }
-        free(version_path);
+        free(confirmed_name);
     }
-    int error = FORWARD(open, communicator, version_name ? version_name : name, mode, info, handle);
     free(version_name);
-    if (descriptor >= 0 && error != MPI_SUCCESS) close(descriptor);
-    if (descriptor >= 0 && error == MPI_SUCCESS) register_file((OpenFile){.handle = *handle, .pin_descriptor = descriptor});
-    return error;
+}
+
+// Gives all ranks the version that rank 0 pins after their calls. Returns its descriptor on rank 0, or -1.
+static int pin_common_version(MPI_Comm communicator, const char *name, VersionDescription version) {
+    int rank, descriptor = -1;
+    PMPI_Comm_rank(communicator, &rank);
+    PMPI_Barrier(communicator);
+    if (rank == 0) descriptor = piecelog_mpiio_pin_version(remove_driver_prefix(name), version);
+    PMPI_Bcast(version, sizeof(VersionDescription), MPI_CHAR, 0, communicator);
+    return descriptor;
+}
+
+static void release_read_only_file(OpenFile *file) {
+    for (int index = 0; index < 2; index++) {
+        if (file->pin_descriptors[index] >= 0) close(file->pin_descriptors[index]);
+    }
+    if (file->unused_handle != MPI_FILE_NULL) FORWARD(close, &file->unused_handle);
+}
+
+// Each rank selects a version by itself. If the version changes meanwhile, all ranks open the first one by its number.
+static int open_read_only_file(MPI_Comm communicator, const char *name, int mode, MPI_Info info, MPI_File *handle) {
+    int rank_count;
+    PMPI_Comm_size(communicator, &rank_count);
+    OpenFile file = {.is_read_only = true, .pin_descriptors = {-1, -1}, .unused_handle = MPI_FILE_NULL};
+    VersionDescription version = {0}, later_version = {0};
+    if (rank_count > 1) file.pin_descriptors[0] = pin_common_version(communicator, name, version);
+    int error = FORWARD(open, communicator, name, mode, info, handle);
+    if (error != MPI_SUCCESS) {
+        release_read_only_file(&file);
+        return error;
+    }
+    file.handle = *handle;
+    if (version[0]) file.pin_descriptors[1] = pin_common_version(communicator, name, later_version);
+    if (strcmp(version, later_version) != 0) reopen_version(communicator, name, mode, info, version, &file);
+    if (version[0] || file.pin_descriptors[0] >= 0) register_file(file);
+    *handle = file.handle;
+    return MPI_SUCCESS;
 }
 
 INTERCEPT(open, MPI_Comm communicator, const char *name, int mode, MPI_Info info, MPI_File *handle) {
@@ -154,7 +214,7 @@ INTERCEPT(close, MPI_File *handle) {
         piecelog_mpiio_close(file->native);
         piecelog_mpiio_free_layout(file->view);
     }
-    if (file->pin_descriptor >= 0) close(file->pin_descriptor);
+    if (file->is_read_only) release_read_only_file(file);
     pthread_mutex_destroy(&file->position_mutex);
     free(file);
     raise_error(*handle, write_error);
@@ -183,7 +243,7 @@ INTERCEPT(preallocate, MPI_File handle, MPI_Offset size) {
 
 INTERCEPT(set_info, MPI_File handle, MPI_Info info) {
     OpenFile *file = find_file(handle, false);
-    if (!file || file->pin_descriptor >= 0) return FORWARD(set_info, handle, info);
+    if (!file || file->is_read_only) return FORWARD(set_info, handle, info);
     MPI_Info hints = create_hints(info);
     int error = FORWARD(set_info, handle, hints);
     PMPI_Info_free(&hints);
@@ -193,7 +253,7 @@ INTERCEPT(set_info, MPI_File handle, MPI_Info info) {
 INTERCEPT(set_view, MPI_File handle, MPI_Offset displacement, MPI_Datatype element_type,
           MPI_Datatype file_type, const char *representation, MPI_Info info) {
     OpenFile *file = find_file(handle, false);
-    bool needs_hints = file && file->pin_descriptor < 0 && info != MPI_INFO_NULL;
+    bool needs_hints = file && !file->is_read_only && info != MPI_INFO_NULL;
     if (needs_hints) info = create_hints(info);
     int error = FORWARD(set_view, handle, displacement, element_type, file_type, representation, info);
     if (needs_hints) PMPI_Info_free(&info);

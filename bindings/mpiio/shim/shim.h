@@ -33,8 +33,11 @@ enum { IS_ROMIO = true };
 typedef struct OpenFile {
     struct OpenFile *next;
     MPI_File handle;
-    // Pins the version of a read-only file, on rank 0. It is -1 for a writable file.
-    int pin_descriptor;
+    bool is_read_only;
+    // What a read-only open has opened besides `handle`, or -1 and MPI_FILE_NULL. They stay open,
+    // because a close releases the fcntl locks of the process.
+    int pin_descriptors[2];
+    MPI_File unused_handle;
     // NULL if the MPI library does all transfers. The following fields are then unused.
     NativeFile *native;
     MPI_Comm communicator;

@@ -57,9 +57,17 @@ impl File {
 
     fn write_version(&self, ranges: &[WriteRange<'_>]) -> Result<()> {
         use ErrorKind::{Conflict, Unavailable, VersionExpired};
+        let mut has_concurrent_writer = false;
         while self.descriptor.confirm_change_locks()? {
-            match self.write_under_locks(ranges) {
-                Err(error) if matches!(error.kind, Conflict | Unavailable | VersionExpired) => {}
+            match self.write_under_locks(ranges, has_concurrent_writer) {
+                // If the next confirmation succeeds, that writer is no later holder of the locks.
+                Err(error)
+                    if matches!(error.kind, Conflict | VersionExpired)
+                        && !has_concurrent_writer =>
+                {
+                    has_concurrent_writer = true
+                }
+                Err(error) if error.kind == Unavailable => {}
                 result => return result,
             }
         }
@@ -70,9 +78,19 @@ impl File {
     /// Only the mount can attach its locks to a commit. This commit instead depends on a version and
     /// a lease from before the mount's confirmation. However late it arrives, it overwrites no byte
     /// that a later holder has written, and it fails if this process is silent for a lease timeout.
-    fn write_under_locks(&self, ranges: &[WriteRange<'_>]) -> Result<()> {
+    ///
+    /// With `has_concurrent_writer`, a writer that the locks do not exclude has failed the condition
+    /// on the version. It could do so indefinitely, so the commit depends only on the lease.
+    fn write_under_locks(
+        &self,
+        ranges: &[WriteRange<'_>],
+        has_concurrent_writer: bool,
+    ) -> Result<()> {
         let transaction = self.connection.run_operation(async |_| {
-            let mode = TransactionMode::WriteIfUnchangedSince(self.file.stat().await?.version);
+            let mode = match has_concurrent_writer {
+                true => TransactionMode::Write,
+                false => TransactionMode::WriteIfUnchangedSince(self.file.stat().await?.version),
+            };
             let mut transaction = self.file.begin_transaction(mode);
             transaction.acquire_lease().await?;
             transaction.write_ranges(ranges).await?;

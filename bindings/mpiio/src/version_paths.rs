@@ -2,7 +2,7 @@
 
 use std::ffi::{CStr, CString, OsStr};
 use std::os::fd::OwnedFd;
-use std::os::unix::ffi::{OsStrExt, OsStringExt};
+use std::os::unix::ffi::OsStrExt;
 
 use rustix::fs::{Mode, OFlags, fgetxattr};
 use rustix::io::retry_on_intr;
@@ -32,9 +32,17 @@ pub fn pin_version(path: &CStr, version: &mut VersionDescription) -> Option<Owne
 /// Returns `path` with the number of `version` as its selector, if that selects `version`.
 pub fn find_version_path(path: &CStr, version: &VersionDescription) -> Option<CString> {
     let version = CStr::from_bytes_until_nul(version).ok()?.to_str().ok()?;
-    let path = std::fs::canonicalize(OsStr::from_bytes(path.to_bytes())).ok()?;
-    let path = path.into_os_string().into_vec();
-    let mut candidates = list_candidates(&path, version.split_once(' ')?.0);
+    let selector = version.split_once(' ')?.0;
+    // The MPI libraries limit the length of a name, so a relative one stays relative if possible.
+    let resolved_path = std::fs::canonicalize(OsStr::from_bytes(path.to_bytes())).ok()?;
+    let working_directory = std::env::current_dir().unwrap_or_default();
+    let relative_path = resolved_path.strip_prefix(working_directory).unwrap_or(&resolved_path);
+    let paths = [
+        path.to_bytes(),
+        relative_path.as_os_str().as_bytes(),
+        resolved_path.as_os_str().as_bytes(),
+    ];
+    let mut candidates = paths.into_iter().flat_map(|path| list_candidates(path, selector));
     candidates.find(|path| read_path_attribute(path, VERSION_ATTRIBUTE).as_deref() == Some(version))
 }
 

@@ -217,6 +217,59 @@ def test_ranks_of_a_read_only_open_share_one_version(
         writer.result()
 
 
+@pytest.fixture
+def read_changing_file(cluster, build_command):
+    """Returns the first byte that each of two ranks reads in `mpi_io_concurrent_change.c`."""
+
+    def read_file(implementation, working_directory, name, **variables):
+        arguments = "mpi_io_concurrent_change.c", working_directory, name
+        command = build_command(implementation, *arguments, rank_count=2)
+        environment = cluster.get_environment() | variables
+        return subprocess.check_output(command, env=environment, text=True, timeout=300)
+
+    return read_file
+
+
+@pytest.mark.parametrize("name", ["grid", "link"])
+@pytest.mark.parametrize("parent", ["06:00", "x" * 250], ids=["colon", "long"])
+@for_each_implementation
+def test_read_only_open_of_a_relative_name_shares_one_version(
+    read_changing_file, implementation, parent, name, client, directory, path
+):
+    client.create(f"{directory}/{parent}/12:00/grid").write(0, b"a")
+    working_directory, target = path.parent / parent, "12:00/grid"
+    (working_directory / "link").symlink_to(target)
+    if name == "grid":
+        working_directory, target = working_directory / "12:00", "grid"
+    assert read_changing_file(implementation, working_directory, name, TARGET=target) == "aa"
+
+
+@pytest.mark.parametrize("version_count", [1, 3])
+@for_each_implementation
+def test_read_only_open_ignores_earlier_versions_of_a_replacement(
+    read_changing_file, implementation, version_count, client, directory, path
+):
+    """`grid@2` is absent in the replacement, or precedes its rename."""
+    file, replacement = (client.create(f"{directory}/run/{name}") for name in ["grid", "new"])
+    for _ in range(2):
+        file.write(0, b"a")
+    for data in [b"-", b"-", b"c"][-version_count:]:
+        replacement.write(0, data)
+    variables = {"TARGET": "grid", "REPLACEMENT": "new"}
+    values = read_changing_file(implementation, path.parent / "run", "grid", **variables)
+    assert client.open(f"{directory}/run/grid").read().data == b"c"
+    assert len(values) == 2 and set(values) <= set("abc")
+
+
+def test_atomic_write_completes_beside_another_writer(run_scenario, path, file):
+    with ThreadPoolExecutor() as executor:
+        job = executor.submit(run_scenario, "mpich", "large-atomic-write", path)
+        while not job.done():
+            file.write(0, b"header")
+        job.result()
+    assert file.stat().size == 2 << 20
+
+
 def test_atomic_read_waits_for_the_lock_of_a_forwarded_write(cluster, start_job, path):
     job = start_job(cluster, path)
     assert job.run_command("atomic on") == "done"

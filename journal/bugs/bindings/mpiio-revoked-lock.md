@@ -12,6 +12,6 @@ Leaving such files to the library would have ended the promise of one version pe
 
 **What remains:** a commit that is delayed right after its confirmation can take effect after the lock has ended, until the layer's own lease expires. It then changes only bytes that nobody has written since.
 
-**Cost.** One FUSE request for each transfer. Under locks, a write also needs one status request and two lease renewals, and is repeated after a conflict.
+**Cost.** One FUSE request for each transfer. Under locks, a write also needs one status request and two lease renewals, and is [repeated once](mpiio-starved-write.md) after a conflict.
 
 **Tests.** `test_revoked_lock_stops_the_layer`, `test_ranks_under_a_lock_write_one_version_each`, `test_job_continues_after_a_crash_of_the_mount`.

@@ -143,6 +143,14 @@ static void compare_read_only_versions(void) {
     }
 }
 
+static void write_large_range_atomically(void) {
+    static char data[2 << 20];
+    open_file(MPI_MODE_RDWR);
+    MPI_File_set_atomicity(file, 1);
+    assert(MPI_File_write_at(file, 0, data, sizeof data, MPI_BYTE, MPI_STATUS_IGNORE) == MPI_SUCCESS);
+    close_file();
+}
+
 static void reopen_file(void) {
     for (int index = 0; index < OPEN_COUNT; index++) {
         open_file(MPI_MODE_WRONLY);
@@ -190,6 +198,7 @@ int main(int argument_count, char **arguments) {
     else if (!strcmp(name, "quota")) exceed_quota();
     else if (!strcmp(name, "refused-open")) expect_refused_open();
     else if (!strcmp(name, "read-only")) compare_read_only_versions();
+    else if (!strcmp(name, "large-atomic-write")) write_large_range_atomically();
     else if (!strcmp(name, "reopen")) reopen_file();
     else if (!strcmp(name, "commands")) run_commands();
     else return 2;
