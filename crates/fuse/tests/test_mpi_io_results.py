@@ -255,10 +255,35 @@ def test_read_only_open_ignores_earlier_versions_of_a_replacement(
         file.write(0, b"a")
     for data in [b"-", b"-", b"c"][-version_count:]:
         replacement.write(0, data)
-    variables = {"TARGET": "grid", "REPLACEMENT": "new"}
+    variables = {"TARGET": "grid", "RENAMING_RANK": "0"}
     values = read_changing_file(implementation, path.parent / "run", "grid", **variables)
     assert client.open(f"{directory}/run/grid").read().data == b"c"
     assert len(values) == 2 and set(values) <= set("abc")
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=subprocess.CalledProcessError,
+    reason="Open MPI hangs if the open of `grid@2` fails on some ranks only",
+)
+def test_read_only_open_completes_after_a_write_and_a_replacement(
+    read_changing_file, client, directory, path
+):
+    file = client.create(f"{directory}/run/grid")
+    for _ in range(2):
+        file.write(0, b"a")
+    client.create(f"{directory}/run/new").write(0, b"c")
+    variables = {"TARGET": "grid", "RENAMING_RANK": "1", "MPIEXEC_TIMEOUT": "20"}
+    assert len(read_changing_file("openmpi", path.parent / "run", "grid", **variables)) == 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no selector fits in the name")
+def test_read_only_open_of_a_long_name_shares_one_version(
+    read_changing_file, client, directory, path
+):
+    name = "x" * 230 + "/grid"
+    client.create(f"{directory}/{name}").write(0, b"a")
+    assert read_changing_file("openmpi", path.parent, name, TARGET=name) == "aa"
 
 
 def test_atomic_write_completes_beside_another_writer(run_scenario, path, file):

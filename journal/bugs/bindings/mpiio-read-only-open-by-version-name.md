@@ -10,7 +10,7 @@
 
 `/proc/self/fd/N` would have identified the file, but the libraries create the file of the shared pointer beside the name.
 
-**What remains.** The ranks keep the versions that they selected themselves if the file is replaced during the open, or if the name is too long for Open MPI. The checks miss a file that is written, replaced and renamed back during one open.
+**What remains.** The ranks keep the versions that they selected themselves if the file is replaced during the open, or if the name is too long for Open MPI. The checks miss a file that is written, replaced and renamed back during one open. If a file is both written and replaced during one open, the second open can fail on some ranks only, and Open MPI then hangs.
 
 **Cost.** One more open on rank 0, and two more collective calls. A second collective open if the file changes meanwhile.
 

@@ -1,8 +1,8 @@
 // Changes a file during its read-only open, and prints the first byte that each rank reads.
 // The arguments are a working directory and the name to open there, which must lead to TARGET.
 //
-// Rank 1 writes "b" to TARGET before the library opens the name. If REPLACEMENT is set, rank 0
-// renames that file to TARGET before the library opens a name with a selector.
+// Rank 1 writes "b" to TARGET before the library opens the name. If RENAMING_RANK is set, that
+// rank renames "new" to TARGET before the library opens "grid@2".
 
 #undef _FORTIFY_SOURCE
 #define _GNU_SOURCE
@@ -28,7 +28,8 @@ int open(const char *path, int flags, ...) {
         int descriptor = openat(AT_FDCWD, getenv("TARGET"), O_WRONLY);
         assert(write(descriptor, "b", 1) == 1 && close(descriptor) == 0);
     }
-    if (name && rank == 0 && strchr(path, '@') && getenv("REPLACEMENT")) rename(getenv("REPLACEMENT"), getenv("TARGET"));
+    const char *renaming_rank = getenv("RENAMING_RANK");
+    if (renaming_rank && rank == atoi(renaming_rank) && !strcmp(basename(path), "grid@2")) rename("new", getenv("TARGET"));
     return openat(AT_FDCWD, path, flags, mode);
 }
 
