@@ -69,3 +69,16 @@ def test_model_stops_if_it_cannot_list_its_tags(client, directory, tmp_path, sta
 
 def test_model_has_an_output_path_that_does_not_depend_on_its_working_directory():
     assert " --output=/" in find_job_script("model")
+
+
+def test_model_accepts_a_final_slash_and_the_documented_token(cluster, client, directory, tmp_path):
+    client.create_directory(directory)
+    cycle = f"{directory}/cycle"
+    config = cluster.create_writer_config(tmp_path, "--path", cycle, "--path", f"{cycle}.links")
+    environment = cluster.get_environment() | {"CYCLE": f"{cycle}/", "PIECELOG_CONFIG": str(config)}
+    script = 'srun() { printf $3 | piecelog append --create "$2/grid"; }\n' + find_job_script(
+        "model"
+    )
+    for _ in range(2):
+        subprocess.run(["bash", "-ec", script], env=environment, check=True)
+    assert cluster.run_command("read", f"{cycle}@step-3/grid") == "123"

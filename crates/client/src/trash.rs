@@ -36,6 +36,7 @@ impl Client {
             listing.entries.extend(page.entries);
             listing.names.extend(page.names);
             listing.has_hidden_files |= page.has_hidden_files;
+            listing.user_id = page.user_id;
             request.start_after = page.next_start;
             if request.start_after.is_none() {
                 listing.entries.sort_by_key(|entry| Reverse(entry.removal.revision));

@@ -1,10 +1,12 @@
 //! Restores a file or a directory from the trash, one entry at a time.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use futures::{StreamExt, stream};
-use piecelog_proto::namespace::{ChangeOptions, EntryKind, Location, NamespaceChange, Owner};
-use piecelog_proto::path::StorePath;
+use piecelog_proto::namespace::{
+    ChangeOptions, EntryKind, LinkPolicy, Location, NamespaceChange, Owner,
+};
+use piecelog_proto::path::{StorePath, is_within};
 use piecelog_proto::trash::{RemovedName, TrashEntry};
 use piecelog_proto::{Error, ErrorKind, FileId, FileKey, InodeId, Result, format_error};
 use piecelog_runtime::sync::Mutex;
@@ -53,6 +55,10 @@ struct TrashRestoration<'a> {
     /// The length of the part of each former path that `target` replaces.
     prefix_length: usize,
     target: StorePath,
+    /// The path and the inode of the directory below which no symbolic link is followed.
+    base: (String, InodeId),
+    /// The only user for whom the token can create entries.
+    user_id: Option<u32>,
     outcome: Mutex<Outcome>,
 }
 
@@ -75,12 +81,14 @@ impl Client {
     /// If `path` was a directory, this restores the last entry of each path below it, one at a time,
     /// and skips the paths that are taken. It fails with `AlreadyExists` if all of them are. If some
     /// entries fail otherwise, it restores the others, and then gives `OutcomeUnknown`. It can be repeated.
+    /// It follows symbolic links only in `target` and in the parents of `path`.
     pub async fn restore_from_trash(
         &self,
         path: &str,
         target: Option<&str>,
         file_id: Option<FileId>,
     ) -> Result<Vec<String>> {
+        let has_target = target.is_some();
         let (path, target) = (StorePath::parse(path)?, StorePath::parse(target.unwrap_or(path))?);
         let mut files = self.scan_trash(&path, false).await?;
         files.entries.retain(|entry| file_id.is_none_or(|id| id == entry.removal.file.id));
@@ -109,13 +117,20 @@ impl Client {
         let is_single = |item: &Item| item.get_path() == path && !item.is_directory();
         let was_directory = !is_single(newest);
         items.retain(|item| is_single(item) != was_directory);
-        let items = BTreeMap::from_iter(items.into_iter().map(|item| (item.get_path(), item)));
+        let items = select_items(items);
         let mut phases = BTreeMap::<_, Vec<_>>::new();
         items.into_values().for_each(|item| phases.entry(item.get_phase()).or_default().push(item));
 
         let prefix_length = path.trim_end_matches('/').len();
-        let restoration =
-            TrashRestoration { client: self, prefix_length, target, outcome: Default::default() };
+        let base = self.resolve_base(target.as_str(), has_target && was_directory).await?;
+        let restoration = TrashRestoration {
+            client: self,
+            prefix_length,
+            target,
+            base,
+            user_id: names.user_id,
+            outcome: Default::default(),
+        };
         for items in phases.into_values() {
             let calls = Vec::from_iter(items.into_iter().map(|item| restoration.run_item(item)));
             stream::iter(calls).buffer_unordered(MAX_CONCURRENT_RESTORATIONS).count().await;
@@ -133,6 +148,49 @@ impl Client {
             None => conflict.filter(|_| paths.is_empty()).map_or(Ok(paths), Err),
         }
     }
+
+    /// Returns the path and the target of the last symbolic link among the parents of `path`, or the
+    /// root directory. With `follows_last`, `path` itself counts too.
+    async fn resolve_base(&self, path: &str, follows_last: bool) -> Result<(String, InodeId)> {
+        let mut base = (String::new(), InodeId::ROOT);
+        let parents = path.match_indices('/').skip(1).map(|(index, _)| &path[..index]);
+        for prefix in Vec::from_iter(parents.chain(follows_last.then_some(path))) {
+            let location = Location::parse(prefix)?;
+            let inode = match self.send_lookup(&location.to_last_entry(), None).await {
+                Err(error) if error.kind == ErrorKind::NotFound => break,
+                result => result?.inode,
+            };
+            match inode.kind {
+                EntryKind::Directory => {}
+                EntryKind::SymbolicLink { .. } => {
+                    base = (prefix.into(), self.send_lookup(&location, None).await?.inode.id)
+                }
+                _ => break,
+            }
+        }
+        Ok(base)
+    }
+}
+
+/// Returns the items that can coexist, by path. `items` has ascending priority, which decides between
+/// two items of one path, and between a non-directory and the items below its path.
+fn select_items(items: Vec<Item<'_>>) -> BTreeMap<&str, Item<'_>> {
+    let (mut selected, mut parent_paths) = (BTreeMap::<_, Item>::new(), BTreeSet::new());
+    for item in items.into_iter().rev() {
+        let path = item.get_path();
+        let parents = path.match_indices('/').map(|(index, _)| &path[..index]);
+        let is_displaced = selected.contains_key(path)
+            || (!item.is_directory() && parent_paths.contains(path))
+            || parents
+                .clone()
+                .filter_map(|path| selected.get(path))
+                .any(|item| !item.is_directory());
+        if !is_displaced {
+            parent_paths.extend(parents);
+            selected.insert(path, item);
+        }
+    }
+    selected
 }
 
 impl TrashRestoration<'_> {
@@ -164,19 +222,40 @@ impl TrashRestoration<'_> {
 
     async fn restore_item(&self, item: Item<'_>) -> Result<String> {
         let suffix = &item.get_path()[self.prefix_length..];
-        let target = Location::parse(&format!("{}{suffix}", self.target))?;
-        let path = target.path.to_string();
+        let path = StorePath::parse(&format!("{}{suffix}", self.target))?.to_string();
         let directory_count = match path == item.get_path() {
             true => path.matches('/').count(),
             false => suffix.matches('/').count(),
         };
         match item {
             Item::File(entry) => {
-                self.restore_file(entry.removal.file, target, directory_count).await?
+                self.restore_file(entry.removal.file, self.locate_path(&path)?, directory_count)
+                    .await?
             }
-            Item::Name(name) => self.restore_name(name, target, directory_count).await?,
+            Item::Name(name) => self.restore_name(name, &path, directory_count).await?,
         }
         Ok(path)
+    }
+
+    fn locate_path(&self, path: &str) -> Result<Location> {
+        let (base_path, base) = &self.base;
+        let path = StorePath::parse(&format!("/{}", &path[base_path.len()..]))?;
+        Ok(Location { base: *base, path, links: LinkPolicy::Never })
+    }
+
+    async fn check_existence(&self, path: &str) -> Result<bool> {
+        if !is_within(path, &self.base.0) {
+            return Ok(true);
+        }
+        match self.client.send_lookup(&self.locate_path(path)?, None).await {
+            Err(error) if error.kind == ErrorKind::NotFound => Ok(false),
+            result => result.map(|_| true),
+        }
+    }
+
+    /// Returns whether an entry of `owner` would return as that of another user.
+    fn is_foreign_owner(&self, owner: Option<Owner>) -> bool {
+        self.user_id.is_some_and(|user_id| owner.is_none_or(|owner| owner.user_id != user_id))
     }
 
     async fn restore_file(
@@ -189,31 +268,42 @@ impl TrashRestoration<'_> {
         self.send_change(NamespaceChange::RestoreFile { file, target }, options).await
     }
 
-    /// The innermost `directory_count` parents of `target` correspond to those of `name`.
+    /// The innermost `directory_count` parents of `path` correspond to those of `name`.
     async fn restore_name(
         &self,
         name: &RemovedName,
-        target: Location,
+        path: &str,
         directory_count: usize,
     ) -> Result<()> {
-        let path = target.path.as_str();
+        let describe_denial = |path: &str| {
+            format_error!(
+                PermissionDenied,
+                "{path:?} cannot be restored: it belongs to another user"
+            )
+        };
+        let is_file = matches!(name.kind, EntryKind::File(_));
+        if !is_file && self.is_foreign_owner(name.attributes[0].1) {
+            return Err(match self.check_existence(path).await? {
+                true => format_error!(AlreadyExists, "{path:?} already exists"),
+                false => describe_denial(path),
+            });
+        }
         let parents = path.rmatch_indices('/').map(|(index, _)| &path[..index]);
         let mut missing_parents = Vec::new();
         for (path, &attributes) in parents.zip(&name.attributes[1..]).take(directory_count) {
-            let location = Location::parse(&format!("/{path}"))?;
-            match self.client.send_lookup(&location, None).await {
-                Err(error) if error.kind == ErrorKind::NotFound => {
-                    missing_parents.push((location, attributes))
-                }
-                Err(error) => return Err(error),
-                Ok(_) => break,
+            if self.check_existence(path).await? {
+                break;
             }
+            if self.is_foreign_owner(attributes.1) {
+                return Err(describe_denial(path));
+            }
+            missing_parents.push((self.locate_path(path)?, attributes));
         }
         for (location, attributes) in missing_parents.into_iter().rev() {
             let change = NamespaceChange::CreateDirectory { location, exist_ok: true };
             self.send_change(change, build_creation_options(attributes)).await?;
         }
-        let location = target;
+        let location = self.locate_path(path)?;
         let change = match name.kind {
             EntryKind::File(file) => return self.link_file(file, location).await,
             EntryKind::Directory => NamespaceChange::CreateDirectory { location, exist_ok: false },

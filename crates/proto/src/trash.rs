@@ -68,6 +68,9 @@ pub struct TrashPage {
     /// Ordered by path.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub names: Vec<RemovedName>,
+    /// With `names`, the UID of the token if it can create entries only for that user.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub user_id: Option<u32>,
 }
 
 /// The last removed entry of a path, among those that are no file or were one of several hard links.

@@ -6,7 +6,7 @@
 
 **Cause.** Content, attributes and entries were changed regardless of the live mode. A change of attributes could not clear the owner.
 
-**Fix.** After a denial, the restore makes an own file or directory writable, repeats the step, and later sets the tagged mode. It skips an unchanged file that the token cannot write. From feature level 5, a change can clear the owner; below it, the entry goes to root.
+**Fix.** After a denial, the restore makes an own file or directory writable, repeats the step, and later sets the tagged mode. It skips an unchanged file that the token cannot write, if its mode has no write bit. From feature level 5, a change can clear the owner; below it, the entry goes to root.
 
 **Cost.** Up to five more requests for a read-only entry. A foreign file counts as unchanged only at its tagged version.
 

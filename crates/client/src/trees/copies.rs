@@ -17,6 +17,7 @@ use super::live_tree::{Entries, ignore_absence};
 use crate::{Client, TaggedTree};
 
 const OWNER_WRITE_BIT: u16 = 0o200;
+const WRITE_BITS: u16 = 0o222;
 const ROOT_OWNER: Owner = Owner { user_id: 0, group_id: 0 };
 
 impl TaggedTree {
@@ -256,8 +257,11 @@ impl<'a> TreeCopy<'a> {
             let file = self.client.open_key(key).await?;
             let restore_content = || file.restore(VersionSelector::Number(version), fence);
             match self.run_with_write_permission(path, restore_content).await {
-                // No process with this token can write to the file either.
-                Err(error) if error.kind == ErrorKind::PermissionDenied && is_unchanged => {}
+                // The mode lets no user write to the file, so it needs no fence.
+                Err(error)
+                    if error.kind == ErrorKind::PermissionDenied
+                        && is_unchanged
+                        && inode.mode & WRITE_BITS == 0 => {}
                 result => result.map(|_| self.has_changed.store(true, Ordering::Relaxed))?,
             }
             if inode.mode & OWNER_WRITE_BIT == 0 {

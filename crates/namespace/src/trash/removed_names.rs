@@ -41,6 +41,9 @@ pub struct NameRecord {
     entry: FormerEntry,
     policy: TrashPolicy,
     deadline_ms: u64,
+    /// Whether the file has returned from the trash since the removal of this name.
+    #[serde(default)]
+    is_file_restored: bool,
 }
 
 impl RemovedNames {
@@ -73,6 +76,14 @@ impl RemovedNames {
     pub fn iter_policies(&self, id: InodeId) -> impl Iterator<Item = TrashPolicy> {
         let keys = self.file_paths.range((id, Arc::from(""))..);
         keys.take_while(move |key| key.0 == id).map(|(_, path)| self.by_path[path].policy)
+    }
+
+    /// Keeps the recorded names of the file `id` listed after it has left the trash.
+    pub fn mark_file_restored(&mut self, id: InodeId) {
+        let keys = self.file_paths.range((id, Arc::from(""))..);
+        for (_, path) in keys.take_while(|key| key.0 == id) {
+            Arc::make_mut(&mut self.by_path[path]).is_file_restored = true;
+        }
     }
 
     /// Handles a bounded number of due deadlines.
@@ -111,15 +122,18 @@ impl RemovedNames {
 }
 
 impl Trash {
-    /// Returns a page with only names. Without `all_files`, a hard link counts while the trash has its file.
+    /// Returns a page with only names. Without `all_files`, a hard link counts while the trash has its file,
+    /// and after the restoration of that file.
     pub fn list_names(&self, request: &ListTrash, mut tree: Option<ScopedTree>) -> TrashPage {
         let start_after = request.start_after.as_ref().map_or("", |(path, _)| path);
         let depth = request.path.components().count();
         let records = self.names.iter_records(request.path.as_str(), start_after);
+        let user_id = tree.as_ref().and_then(|tree| Some(tree.get_user()?.user_id));
         let mut has_hidden_files = false;
         let records = records.map(|(_, record)| record).filter(|record| {
-            let NameRecord { inode, entry, policy, .. } = &***record;
+            let NameRecord { inode, entry, policy, is_file_restored, .. } = &***record;
             let is_kept = policy.all_files
+                || *is_file_restored
                 || inode.get_file().is_some_and(|file| self.files.contains_key(&file));
             is_kept
                 && tree.as_mut().is_none_or(|tree| {
@@ -132,7 +146,7 @@ impl Trash {
         let names = Vec::from_iter(names);
         let next_start = names.get(MAX_TRASH_PAGE_LENGTH - 1);
         let next_start = next_start.map(|name| (name.path.clone(), FIRST_FILE));
-        TrashPage { entries: Vec::new(), next_start, has_hidden_files, names }
+        TrashPage { entries: Vec::new(), next_start, has_hidden_files, names, user_id }
     }
 }
 
@@ -185,6 +199,7 @@ impl Namespace {
             entry,
             policy,
             deadline_ms: UNSTARTED_MS,
+            is_file_restored: false,
         };
         self.trash.names.insert_record(Arc::new(record));
     }

@@ -98,6 +98,7 @@ impl Namespace {
         let created_count = self.tree.resolve_entry(target)?.missing_names.len() - 1;
         let record =
             self.trash.remove_file(file).expect("a file that is being restored has a record");
+        self.trash.names.mark_file_restored(file.id.into());
         let (inode, entry) = self.tree.link_at_location(file.id.into(), target, context);
         let former_count = match self.tree.build_path(&entry) == *record.path {
             true => created_count,

@@ -192,3 +192,58 @@ fn a_restoration_continues_after_a_failed_file_and_reports_its_changes() {
         );
     });
 }
+
+#[test]
+fn a_restoration_follows_no_symbolic_link_below_its_path() {
+    run_cluster(3, async |_, client| {
+        protect_directory(client, "/run").await;
+        client.create_directory("/other", false).await.unwrap();
+        client.create_directory("/run/out/empty", false).await.unwrap();
+        create_file(client, "/run/out/grid").await;
+        client.remove_tree("/run/out").await.unwrap();
+        client.create_symbolic_link("../other", "/run/out").await.unwrap();
+        assert_eq!(get_restoration_error(client, "/run/out").await, ErrorKind::NotADirectory);
+        client.restore_from_trash("/run", None, None).await.unwrap_err();
+        client.remove_tree("/run").await.unwrap();
+
+        assert_eq!(
+            client.restore_from_trash("/run", None, None).await.unwrap(),
+            ["/run", "/run/out"]
+        );
+        assert_eq!(get_restoration_error(client, "/run").await, ErrorKind::AlreadyExists);
+        assert_eq!(client.list("/other").await.unwrap().len(), 0);
+        client.restore_from_trash("/run/out/grid", Some("/run/out/copy"), None).await.unwrap();
+        client.restore_from_trash("/run/out/empty", Some("/run/out/new"), None).await.unwrap();
+        assert_eq!(client.list("/other").await.unwrap().len(), 2);
+    });
+}
+
+#[test]
+fn a_newer_file_displaces_an_older_file_at_its_parent_path() {
+    run_cluster(3, async |_, client| {
+        protect_directory(client, "/run").await;
+        create_file(client, "/run/out").await;
+        client.remove("/run/out").await.unwrap();
+        create_file(client, "/run/out/grid").await;
+        client.remove_tree("/run").await.unwrap();
+        assert_eq!(client.restore_from_trash("/run", None, None).await.unwrap(), ["/run/out/grid"]);
+        assert_eq!(client.list_trash("/run").await.unwrap()[0].path, "/run/out");
+    });
+}
+
+#[test]
+fn each_hard_link_returns_with_the_restoration_of_its_directory() {
+    run_cluster(3, async |_, client| {
+        let file = create_file(client, "/a/grid").await;
+        file.add_tag(create_tag("step"), VersionSelector::Latest).await.unwrap();
+        client.create_hard_link("/a/grid", "/b/grid").await.unwrap();
+        for path in ["/a", "/b"] {
+            client.remove_tree(path).await.unwrap();
+        }
+        for path in ["/a", "/b"] {
+            let paths = client.restore_from_trash(path, None, None).await.unwrap();
+            assert_eq!(paths, [format!("{path}/grid")]);
+            assert_eq!(client.open(&paths[0]).await.unwrap().key(), file.key());
+        }
+    });
+}

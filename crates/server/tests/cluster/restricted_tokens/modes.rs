@@ -405,6 +405,7 @@ fn a_fencing_restore_handles_read_only_and_foreign_entries() {
             set_extended_attribute(&alice, path, "user.step", vec![1]).await.unwrap();
         }
         create_file(admin, "/shared/run/foreign", "old").await;
+        set_attributes(admin, "/shared/run/foreign", Some(0o444), None).await.unwrap();
         let set_modes = async |mode| {
             for path in &read_only_paths {
                 set_attributes(&alice, path, Some(mode), None).await.unwrap();
@@ -437,6 +438,43 @@ fn a_fencing_restore_handles_read_only_and_foreign_entries() {
             }
             assert_eq!(admin.list("/shared/run/sealed").await.unwrap().len(), 1);
         }
+    });
+}
+
+#[test]
+fn a_fencing_restore_fails_if_it_cannot_fence_a_writable_foreign_file() {
+    run_cluster(3, async |cluster, admin| {
+        create_shared_directory(admin, 0o775).await;
+        let alice = connect_restricted(cluster, admin, &[], ALICE).await;
+        let bob = connect_restricted(cluster, admin, &[], BOB).await;
+        alice.create_directory("/shared/run", false).await.unwrap();
+        set_attributes(&alice, "/shared/run", Some(0o777), None).await.unwrap();
+        create_file(&bob, "/shared/run/grid", "old").await;
+        alice.add_directory_tag("/shared/run", create_tag("step")).await.unwrap();
+        let error = alice.restore_tree("/shared/run@step", true).await.unwrap_err();
+        assert!(matches!(error.kind, ErrorKind::PermissionDenied | ErrorKind::OutcomeUnknown));
+        alice.restore_tree("/shared/run@step", false).await.unwrap();
+    });
+}
+
+#[test]
+fn a_restoration_creates_no_directory_or_link_of_another_user() {
+    run_cluster(3, async |cluster, admin| {
+        create_shared_directory(admin, 0o1777).await;
+        let policy = piecelog_client::TrashPolicy { all_files: true, ..Default::default() };
+        admin.set_trash_policy("/shared", Some(policy)).await.unwrap();
+        let alice = connect_restricted(cluster, admin, &[], ALICE).await;
+        let bob = connect_restricted(cluster, admin, &[], BOB).await;
+        create_file(&alice, "/shared/alice/data/grid", "alice").await;
+        alice.create_symbolic_link("alice", "/shared/link").await.unwrap();
+        alice.remove("/shared/link").await.unwrap();
+        alice.remove_tree("/shared/alice").await.unwrap();
+
+        assert_denied(bob.restore_from_trash("/shared", None, None).await);
+        assert_eq!(admin.list("/shared").await.unwrap().len(), 0);
+        let paths = alice.restore_from_trash("/shared", None, None).await.unwrap();
+        assert_eq!(paths, ["/shared/alice/data/grid", "/shared/link"]);
+        assert_eq!(get_attributes(admin, "/shared/alice/data").await.1, 1001);
     });
 }
 
