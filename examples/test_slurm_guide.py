@@ -82,3 +82,12 @@ def test_model_accepts_a_final_slash_and_the_documented_token(cluster, client, d
     for _ in range(2):
         subprocess.run(["bash", "-ec", script], env=environment, check=True)
     assert cluster.run_command("read", f"{cycle}@step-3/grid") == "123"
+
+
+@pytest.mark.xfail(strict=True, raises=subprocess.CalledProcessError, reason="it needs a sibling")
+def test_model_accepts_a_token_for_only_its_cycle(cluster, client, directory, tmp_path):
+    client.create_directory(directory)
+    config = cluster.create_writer_config(tmp_path, "--path", directory)
+    environment = cluster.get_environment() | {"CYCLE": directory, "PIECELOG_CONFIG": str(config)}
+    script = "srun() { :; }\n" + find_job_script("model")
+    subprocess.run(["bash", "-ec", script], env=environment, check=True)

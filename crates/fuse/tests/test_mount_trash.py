@@ -64,3 +64,16 @@ def test_removal_of_a_tree_reaches_the_cache_of_the_mount(path, file, client):
     finally:
         os.close(descriptor)
     assert os.listdir(path.parent) == ["grid"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a restoration consumes no link")
+def test_older_file_returns_after_the_link_of_its_path(cluster, client, directory):
+    path = f"{directory}/grid"
+    client.create(path)
+    cluster.run_command("trash", "policy", directory, "--all-files")
+    client.remove_tree(path)
+    cluster.run_command("ln", "-s", "absent", path)
+    client.remove_tree(path)
+    for name in ["link", "file"]:
+        client.restore_from_trash(path, f"{directory}/{name}")
+    assert path not in cluster.run_command("trash", "ls", directory)
