@@ -21,6 +21,7 @@ use tokio::time::Instant;
 
 pub use self::holder::{LockHolder, RangeRequest};
 pub use self::inheritance::SavedHolder;
+pub(crate) use self::sent_changes::SavedChange;
 use crate::File;
 use crate::lease::{Lease, LeaseError, SequenceGuard};
 use crate::publication::should_repeat_poll;

@@ -16,6 +16,7 @@ use tokio::time::Instant;
 
 use crate::client::parse_file_location;
 use crate::lease::classify_failed_change;
+use crate::locks::SavedChange;
 use crate::path_resolution::check_deadline;
 use crate::publication::should_repeat_poll;
 use crate::{Client, RequiredLocks};
@@ -310,7 +311,8 @@ impl Client {
             };
             request.known_result_count = known_result_count;
             let client = self.clone();
-            let sent_change = locks.record_change(move || {
+            let saved = SavedChange::Namespace { request_id, known_result_count };
+            let sent_change = locks.record_change(saved, move || {
                 client.clone().cancel_change(request_id, known_result_count)
             });
             let result = router.call_group(GroupId::ROOT, &request, deadline).await;
@@ -345,7 +347,7 @@ impl Client {
 
     /// Gives `request_id` the result of a change that always fails, unless it has a result. The root
     /// group then applies no attempt that arrives later.
-    async fn cancel_change(
+    pub(crate) async fn cancel_change(
         self,
         request_id: u128,
         known_result_count: u64,

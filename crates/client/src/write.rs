@@ -20,6 +20,7 @@ use piecelog_proto::{ErrorKind, GroupId, Result, Version, format_error};
 use tokio::time::Instant;
 
 use crate::lease::{Lease, LeaseError};
+use crate::locks::SavedChange;
 use crate::{CommitId, File};
 
 pub(crate) use builder::{RecordBuilder, RecordPieces};
@@ -155,7 +156,8 @@ impl File {
         let mut sent_change = None;
         let record_request = |header: RequestHeader| {
             let (lease, session, sequence) = (lease.clone(), self.session.clone(), header.sequence);
-            sent_change = self.required_locks.record_change(move || {
+            let saved = SavedChange::Commit { group: lease.group, lease: lease.get_handle() };
+            sent_change = self.required_locks.record_change(saved, move || {
                 let (lease, deadline) = (lease.clone(), session.compute_deadline());
                 async move { lease.settle_sequence(sequence, deadline).await }
             });

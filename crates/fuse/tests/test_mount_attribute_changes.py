@@ -7,6 +7,7 @@ import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
+from pathlib import Path
 
 import pytest
 from test_mount_owners import OTHER_USER_ID, PROJECT_GROUP_ID, USER_ID, get_permissions
@@ -103,6 +104,31 @@ def test_capability_lets_another_user_change_the_mode(paths):
     command = ["setpriv", f"--reuid={USER_ID}", "--inh-caps=+fowner", "--ambient-caps=+fowner"]
     subprocess.check_call([*command, "chmod", "600", paths[0].name], cwd=paths[0].parent)
     assert get_permissions(paths[1]) == (0o600, OTHER_USER_ID, OTHER_USER_ID)
+
+
+NAMESPACE_SCRIPT = """
+import ctypes, os, sys
+CLONE_NEWUSER = 0x10000000
+print(ctypes.CDLL(None).unshare(CLONE_NEWUSER), flush=True)
+input()
+os.setgid(0)
+os.setuid(0)
+os.fchmod(int(sys.argv[1]), 0o600)
+"""
+
+
+def test_root_of_a_user_namespace_changes_the_mode_of_a_file_with_an_unmapped_group(paths):
+    os.chown(paths[0], OTHER_USER_ID, PROJECT_GROUP_ID)
+    with open_descriptor(paths[0]) as descriptor:
+        command = [sys.executable, "-c", NAMESPACE_SCRIPT, str(descriptor)]
+        pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
+        with subprocess.Popen(command, pass_fds=[descriptor], **pipes) as child:
+            if int(child.stdout.readline()) != 0:
+                pytest.skip("user namespaces are unavailable")
+            Path(f"/proc/{child.pid}/uid_map").write_text(f"0 {USER_ID} 1\n1 {OTHER_USER_ID} 1")
+            Path(f"/proc/{child.pid}/gid_map").write_text(f"0 {USER_ID} 1")
+            child.communicate(b"\n")
+    assert get_permissions(paths[1]) == (0o600, OTHER_USER_ID, PROJECT_GROUP_ID)
 
 
 def test_concurrent_changes_of_the_user_and_the_group_both_apply(paths):

@@ -188,3 +188,17 @@ def test_times_advance_whenever_a_selector_selects_another_tree(path, client, di
             assert min(status.st_mtime_ns, status.st_ctime_ns) > build_time
             assert status.st_ino not in inode_numbers
             inode_numbers.add(status.st_ino)
+
+
+def test_removal_of_a_tag_that_a_pattern_does_not_match_changes_nothing(path, client, directory):
+    def get_identity():
+        status = os.stat(f"{path.parent}@step-*/grid")
+        return status.st_ino, status.st_mtime_ns, status.st_ctime_ns
+
+    client.add_directory_tag(directory, "step-1")
+    expected = get_identity()
+    for index in range(12):
+        path.write_bytes(b"%d" % index)
+        client.add_directory_tag(directory, f"backup-{index}")
+        client.remove_directory_tag(directory, f"backup-{index}")
+        assert get_identity() == expected

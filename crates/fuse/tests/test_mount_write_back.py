@@ -323,6 +323,17 @@ def test_fsync_of_other_descriptors_reports_a_lost_buffer_once(private_cluster, 
         os.fsync(earlier)
 
 
+def test_redirection_in_a_child_does_not_consume_the_report_of_a_loss(private_cluster, start_mount):
+    mount = start_mount("--write-back", cluster=private_cluster)
+    with open_failing(path := mount.path / "file", "ab", errno.ESTALE) as stream:
+        lose_buffer(private_cluster, mount, stream)
+        subprocess.check_call(["sh", "-c", "true > /dev/null"], stdout=stream)
+    with path.open("rb") as later:
+        with expect_error(errno.ESTALE):
+            os.fsync(later)
+        os.fsync(later)
+
+
 def test_each_call_of_a_descriptor_fails_after_its_buffer_is_lost(private_cluster, start_mount):
     mount = start_mount("--write-back", cluster=private_cluster)
     with open_failing(mount.path / "file", "a+b", errno.ESTALE) as stream:

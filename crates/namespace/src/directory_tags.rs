@@ -29,6 +29,7 @@ use self::chunks::ChunkTable;
 pub use self::chunks::{Chunk, TreeCapture};
 use self::ended_names::EndedNames;
 pub use self::restricted::{ChunkIndex, ScopedTags};
+use self::selection_times::RemovalTimes;
 use self::tagged_paths::TaggedPaths;
 use crate::tree::ChangeContext;
 
@@ -78,9 +79,9 @@ pub struct StoredTree {
     /// Whether its path and name have selected another tree before. Set from feature level 5, like the next.
     #[serde(default)]
     has_reused_name: bool,
-    /// When a tag between this tree and the next one of its directory was last removed.
+    /// The removed tags between this tree and the next one of its directory.
     #[serde(default)]
-    later_removal_unix_ms: u64,
+    later_removals: RemovalTimes,
 }
 
 impl DirectoryTags {

@@ -16,4 +16,15 @@ A fence in each group before a lock is granted was rejected. The lock's group do
 
 **Cost.** A group whose log is stuck behind such a change answers no read of the latest state. It relies on the clocks of two leaders, as the confirmation already did, and name caches need a lease timeout of at least 2 s.
 
+## Leases that end early
+
+A second independent test lost the same data after a crash or a stop of the holder's mount. Both ended the lease at once, long before the deadline.
+
+- A holder saves what cancels each of its changes: a request ID, or the lease of a commit. Its successor sends those cancellations before any release. That costs one record in memory for each change of a name, and for each change of the log group.
+- `Client::close` waits up to 1 s for the changes under its locks. If one has no answer, it leaves its leases to expire.
+
+Delaying each release after a takeover by the lease timeout was rejected, because it would stall a healthy cluster.
+
+**Open.** A creation that waits for a stalled log group links its name later, without a confirmation. Keeping the deadline until then would let one log group block all reads of the root group.
+
 **Tests.** `stalled_changes.rs`.

@@ -19,3 +19,6 @@ Trusting the kernel while the node has the current owner was rejected: another t
 **Open.** A write clears the setuid and setgid bits that its mount knows of. It misses those that another machine has set since the open, because a write must not wait for the root group. Every mount is `nosuid`.
 
 **Tests.** `test_mount_attribute_changes.py`, and `a_change_fails_unless_the_inode_has_the_expected_owner`.
+
+An independent test then found that the new check required a mapped group for `CAP_FOWNER`, so `chmod` failed in a rootless container. As in Linux, it now needs only the user
+(`test_root_of_a_user_namespace_changes_the_mode_of_a_file_with_an_unmapped_group`).

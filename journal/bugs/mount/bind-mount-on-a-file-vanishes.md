@@ -16,6 +16,9 @@ These options were rejected:
 
 **Cost.** Each lookup of a file reads `/proc/TID/syscall`; that was not timed. In namespaces without the mount, the opens of a covered file share one node, with the limits of the source of a bind mount.
 
-**Open.** The mount still vanishes if its creator cannot be inspected, or if another lookup falls between an `O_PATH` open and the end of its `mount`.
+At first, the lookup after each `O_PATH` open, as in glibc's `lchmod`, read two links of every process. A mount on a descriptor lies in the namespace of its open, so one table now suffices.
+All are still searched if neither the opener, the caller nor the mount is in that namespace.
+
+**Open.** The mount still vanishes if its creator cannot be inspected, if another lookup falls between an `O_PATH` open and the end of its `mount`, or if the opener passes its descriptor of another namespace's mount to a process in that one.
 
 **Tests.** `test_mount_covered_files.py`.

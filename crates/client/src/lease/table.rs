@@ -11,7 +11,8 @@ use piecelog_proto::{GroupId, Result, format_error};
 use piecelog_rpc::ClusterRouter;
 use piecelog_runtime::Task;
 use piecelog_runtime::sync::Mutex;
-use tokio::time::Instant;
+use tokio::sync::watch;
+use tokio::time::{Instant, timeout_at};
 
 use super::Lease;
 use crate::ClientOptions;
@@ -22,6 +23,8 @@ pub(crate) struct LeaseTable {
     router: ClusterRouter,
     options: ClientOptions,
     state: Mutex<State>,
+    /// Has a receiver for each change under a lock that a leader may still apply.
+    close_guards: watch::Sender<()>,
 }
 
 #[derive(Default)]
@@ -46,7 +49,7 @@ enum LeaseLookup {
 
 impl LeaseTable {
     pub(crate) fn new(router: ClusterRouter, options: ClientOptions) -> Self {
-        Self { router, options, state: Mutex::default() }
+        Self { router, options, state: Mutex::default(), close_guards: watch::Sender::new(()) }
     }
 
     /// Returns the current lease with `group`, or opens one.
@@ -74,15 +77,24 @@ impl LeaseTable {
         }
     }
 
+    /// Keeps [`Self::close_leases`] from releasing any lock while the guard exists.
+    pub(crate) fn acquire_close_guard(&self) -> watch::Receiver<()> {
+        self.close_guards.subscribe()
+    }
+
     /// Ends every lease, and refuses to open new ones. A lease whose group does not answer by
-    /// `deadline` is left to expire.
+    /// `deadline` is left to expire. So are all if a change under a lock has no answer by then, because
+    /// its leader assumes that nobody else gets that lock within the lease timeout.
     pub(crate) async fn close_leases(&self, deadline: Instant) {
+        let may_release_locks = timeout_at(deadline, self.close_guards.closed()).await.is_ok();
         let closed_state = State { is_closed: true, ..State::default() };
         let entries = mem::replace(&mut *self.state.lock(), closed_state).entries;
         let calls = entries.into_iter().map(async |(group, entry)| {
             entry.lease.mark_ended();
             let request = CloseLease { group, lease: entry.lease.get_handle() };
-            self.router.call_group(group, &request, deadline).await
+            if may_release_locks {
+                let _ = self.router.call_group(group, &request, deadline).await;
+            }
         });
         join_all(calls).await;
     }
@@ -105,10 +117,9 @@ impl LeaseTable {
 
     async fn refresh_lease(&self, group: GroupId, deadline: Instant) -> Result<Arc<Lease>> {
         let opening_lock = self.state.lock().opening_locks.entry(group).or_default().clone();
-        let _guard =
-            tokio::time::timeout_at(deadline, opening_lock.lock()).await.map_err(|_| {
-                format_error!(Unavailable, "log group {group} granted no lease within the timeout")
-            })?;
+        let _guard = timeout_at(deadline, opening_lock.lock()).await.map_err(|_| {
+            format_error!(Unavailable, "log group {group} granted no lease within the timeout")
+        })?;
         match self.find_lease(group)? {
             LeaseLookup::Fresh(lease) => return Ok(lease),
             LeaseLookup::Overdue(lease) => match lease.send_renewal(deadline).await {

@@ -15,7 +15,7 @@ use piecelog_runtime::sync::Mutex;
 use rangemap::{RangeMap, RangeSet};
 
 use super::inheritance::HolderObserver;
-use super::sent_changes::ChangeEnd;
+use super::sent_changes::{ChangeEnd, SavedChange};
 use crate::File;
 use crate::lease::{Lease, LeaseError};
 
@@ -60,7 +60,7 @@ pub(super) struct State {
     pub(super) used_leases: Vec<LeaseHandle>,
     pub(super) is_revoked: bool,
     pub(super) process_id: u32,
-    pub(super) sent_changes: Vec<ChangeEnd>,
+    pub(super) sent_changes: Vec<(ChangeEnd, SavedChange)>,
     /// The running requests whose results are still valid. A request that is absent must be repeated.
     requests: Vec<(u64, Range<u64>)>,
     last_request_number: u64,

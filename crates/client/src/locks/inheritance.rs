@@ -2,7 +2,8 @@
 //!
 //! A holder reports each lease before it sends a request under it, each grant before it returns, and
 //! each release before it is sent. The log group therefore has at least the reported locks, unless
-//! they are revoked, and it has them under the reported leases.
+//! they are revoked, and it has them under the reported leases. It also reports each change under the
+//! locks before it is sent, and the successor cancels those before it releases a lock.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -14,6 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use super::LockHolder;
 use super::holder::State;
+use super::sent_changes::SavedChange;
 use crate::lease::LeaseError;
 use crate::{Client, File};
 
@@ -26,6 +28,7 @@ pub struct SavedHolder {
     process_id: u32,
     ranges: Vec<(Range<u64>, LockMode)>,
     leases: Vec<LeaseHandle>,
+    changes: Vec<SavedChange>,
 }
 
 impl SavedHolder {
@@ -59,6 +62,8 @@ impl LockHolder {
         let mut state = holder.0.state.lock();
         state.ranges = saved.ranges.into_iter().collect();
         (state.process_id, state.used_leases) = (saved.process_id, saved.leases);
+        state.sent_changes =
+            saved.changes.into_iter().map(|change| (Default::default(), change)).collect();
         state.add_unreleased_range(0..REMOVAL_MARKER.range.start);
         drop(state);
         holder
@@ -79,6 +84,7 @@ impl LockHolder {
                 }
             }
         }
+        holders.iter().for_each(Self::cancel_inherited_changes);
         holders.iter().for_each(Self::spawn_releases);
         Ok(())
     }
@@ -100,6 +106,7 @@ impl LockHolder {
             process_id: state.process_id,
             ranges: state.ranges.iter().map(|(range, &mode)| (range.clone(), mode)).collect(),
             leases: state.used_leases.clone(),
+            changes: state.sent_changes.iter().map(|&(_, change)| change).collect(),
         });
     }
 }

@@ -35,8 +35,28 @@ pub(crate) fn list_mounts(process_directory: &Path) -> Vec<MountEntry> {
     table.split(|&byte| byte == b'\n').filter_map(MountEntry::parse).collect()
 }
 
-/// Returns whether any process has a mount on `path` of the file system `device`. It begins with `thread_id`.
-pub(crate) fn is_mount_point(device: u64, path: &Path, thread_id: u32) -> bool {
+/// Returns the ID of the mount namespace of `thread_id`.
+pub(crate) fn find_mount_namespace(thread_id: u32) -> Option<u64> {
+    let link = fs::read_link(format!("/proc/{thread_id}/ns/mnt")).ok()?;
+    link.to_str()?.strip_prefix("mnt:[")?.strip_suffix(']')?.parse().ok()
+}
+
+/// Returns the directory in `/proc` of one of `thread_ids` whose table has all mounts of `namespace`.
+fn find_namespace_directory(namespace: u64, thread_ids: &[u32]) -> Option<PathBuf> {
+    let members = thread_ids.iter().filter(|&&id| find_mount_namespace(id) == Some(namespace));
+    members.map(|id| PathBuf::from(format!("/proc/{id}"))).find(|directory| {
+        fs::read_link(directory.join("root")).is_ok_and(|root| root == Path::new("/"))
+    })
+}
+
+/// Returns whether any process has a mount on `path` of the file system `device`. It begins with `thread_ids`.
+/// If one of them is in `namespace`, it searches no other namespace.
+pub(crate) fn is_mount_point(
+    device: u64,
+    path: &Path,
+    thread_ids: &[u32],
+    namespace: Option<u64>,
+) -> bool {
     let has_mount = |directory: PathBuf| {
         let mounts = list_mounts(&directory);
         let parents = mounts.iter().filter(|mount| mount.device == device);
@@ -48,6 +68,9 @@ pub(crate) fn is_mount_point(device: u64, path: &Path, thread_id: u32) -> bool {
             })
         })
     };
+    if let Some(directory) = namespace.and_then(|id| find_namespace_directory(id, thread_ids)) {
+        return has_mount(directory);
+    }
     let mut views = FxHashSet::default();
     let has_new_view = |directory: &PathBuf| {
         let [namespace, root] = ["ns/mnt", "root"].map(|name| fs::read_link(directory.join(name)));
@@ -55,7 +78,7 @@ pub(crate) fn is_mount_point(device: u64, path: &Path, thread_id: u32) -> bool {
     };
     let processes = fs::read_dir("/proc").into_iter().flatten().flatten();
     let processes = processes.filter(|entry| entry.file_name().as_bytes()[0].is_ascii_digit());
-    let directories = [PathBuf::from(format!("/proc/{thread_id}"))].into_iter();
+    let directories = thread_ids.iter().map(|id| PathBuf::from(format!("/proc/{id}")));
     directories.chain(processes.map(|entry| entry.path())).filter(has_new_view).any(has_mount)
 }
 
@@ -69,4 +92,18 @@ fn unescape_path(text: &[u8]) -> Option<PathBuf> {
         path.extend(suffix);
     }
     Some(OsStr::from_bytes(&path).into())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_table_of_one_member_suffices_for_a_namespace() {
+        let (process_id, exited_id) = (std::process::id(), 0);
+        let namespace = find_mount_namespace(process_id).unwrap();
+        let expected = PathBuf::from(format!("/proc/{process_id}"));
+        assert_eq!(find_namespace_directory(namespace, &[exited_id, process_id]), Some(expected));
+        assert_eq!(find_namespace_directory(namespace + 1, &[exited_id, process_id]), None);
+    }
 }

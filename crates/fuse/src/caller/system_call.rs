@@ -272,18 +272,24 @@ pub(crate) async fn is_mounting(thread_id: u32) -> bool {
     read_arguments(thread_id).await.is_ok_and(|(number, _)| MOUNT_CALLS.contains(&number))
 }
 
-/// Like [`is_mounting`], or to be opening with `O_PATH`, as container runtimes do with a mount point.
-pub(crate) async fn may_resolve_mount_point(thread_id: u32) -> bool {
-    let flags = match read_arguments(thread_id).await {
+/// A system call whose lookup can lead to a mount on its file.
+pub(crate) enum MountStep {
+    Mount,
+    /// An open with `O_PATH`, as container runtimes make of a mount point.
+    PathOpen,
+}
+
+pub(crate) async fn find_mount_step(thread_id: u32) -> Option<MountStep> {
+    let flags = match read_arguments(thread_id).await.ok()? {
         #[cfg(target_arch = "x86_64")]
-        Ok((libc::SYS_open, [_, flags, ..])) => flags,
-        Ok((libc::SYS_openat, [_, _, flags, ..])) => flags,
-        Ok((libc::SYS_openat2, [_, _, address, ..])) => {
-            read_words(thread_id, address, 1).await.map_or(0, |words| words[0])
+        (libc::SYS_open, [_, flags, ..]) => flags,
+        (libc::SYS_openat, [_, _, flags, ..]) => flags,
+        (libc::SYS_openat2, [_, _, address, ..]) => {
+            read_words(thread_id, address, 1).await.ok()?[0]
         }
-        result => return result.is_ok_and(|(number, _)| MOUNT_CALLS.contains(&number)),
+        (number, _) => return MOUNT_CALLS.contains(&number).then_some(MountStep::Mount),
     };
-    flags & libc::O_PATH as u64 != 0
+    (flags & libc::O_PATH as u64 != 0).then_some(MountStep::PathOpen)
 }
 
 /// Returns whether `thread_id` is known to request a lock for an open file description.

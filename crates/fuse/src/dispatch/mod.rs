@@ -31,7 +31,6 @@ use piecelog_proto::namespace::{self, ExpectedEntry, NamespaceChange, SpecialKin
 
 use crate::caller::helper_threads::is_own_thread;
 use crate::caller::system_call::MAX_REQUEST_BYTES;
-use crate::caller::thread_status::is_exiting;
 use crate::dispatch::attributes::AttributeUse;
 use crate::dispatch::library_attributes::LIBRARY_ATTRIBUTE_PREFIX;
 use crate::dispatch::metrics::RequestMetrics;
@@ -129,9 +128,6 @@ impl Dispatcher {
         self.files.publish_writes(thread_id, number, &open_file).await;
         open_file.has_closed_descriptor.store(true, Ordering::SeqCst);
         self.locks.release_locks(key, holders).await;
-        if open_file.find_buffer_loss().is_some() && !is_exiting(thread_id) {
-            open_file.record_loss_report();
-        }
         open_file.get_writer().map_or(Ok(()), Writer::get_close_error)
     }
 }
@@ -329,7 +325,7 @@ impl AsyncFilesystem for Dispatcher {
         if flags.acc_mode() == OpenAccMode::O_RDWR {
             self.kernel.require_read_guard()?;
         }
-        // Fortran and SQLite open their input in this way.
+        // Fortran opens its input in this way.
         if flags.acc_mode() != OpenAccMode::O_WRONLY
             && flags.0 & (libc::O_EXCL | libc::O_TRUNC) == 0
         {

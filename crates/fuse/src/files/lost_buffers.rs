@@ -1,7 +1,8 @@
 //! Reports lost buffered writes to the calls that depend on them.
 //!
 //! As on NFS, `fsync` fails once on each descriptor that was open together with the failed one. As on
-//! Linux, a loss that no `fsync` or `close` has reported fails the next `fsync` of the file.
+//! Linux, a loss that no `fsync` has reported fails the next `fsync` of the file. A `close` does not
+//! count, because `dup2`, `execve` and an exit discard its error.
 
 use std::collections::BTreeMap;
 use std::sync::atomic::AtomicBool;
@@ -19,18 +20,13 @@ use crate::files::handles::OpenFile;
 pub(crate) struct SharedLosses {
     /// The error of each other open that has lost writes, or `None` once it has been reported.
     errors: Mutex<BTreeMap<FileHandle, Option<Errno>>>,
-    /// Whether a program has learned of the loss of this open.
+    /// Whether an `fsync` has reported the loss of this open.
     is_reported: AtomicBool,
 }
 
 impl OpenFile {
     pub(crate) fn find_buffer_loss(&self) -> Option<Errno> {
         self.get_writer()?.find_buffer_loss()
-    }
-
-    /// Must follow each call that returns the loss of this open to a program.
-    pub(crate) fn record_loss_report(&self) {
-        self.shared_losses.is_reported.store(true, Relaxed);
     }
 
     /// Fails if buffered writes of this open are known to be lost.
@@ -75,7 +71,7 @@ impl Files {
         // This call reports each known loss, unless an earlier one has.
         let opens = self.opens.list_items(|other| other.file.key() == key);
         (opens.iter().filter(|other| other.find_buffer_loss().is_some()))
-            .for_each(|other| other.record_loss_report());
+            .for_each(|other| other.shared_losses.is_reported.store(true, Relaxed));
         losses.remove(&key).or(error).map_or(Ok(()), Err)
     }
 

@@ -22,6 +22,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::error::Result;
 use crate::kernel_cache::attributes::VersionStatus;
+use crate::kernel_cache::covered_files::Candidate;
 use crate::kernel_cache::inode_numbers::get_other_number;
 use crate::kernel_cache::min_sizes::MinSizes;
 use crate::saved_state::{SavedState, StateKey};
@@ -162,8 +163,8 @@ pub(crate) struct NodeTable {
     /// The node of each inode that is no file. The kernel allows only one per directory, and connects
     /// the users of a FIFO or a socket through their node.
     shared_nodes: FxHashMap<InodeId, INodeNo>,
-    /// The file nodes that may be mount points, by inode and number, with the thread of their lookup.
-    candidates: BTreeMap<(InodeId, INodeNo), u32>,
+    /// The file nodes that may be mount points, by inode and number.
+    candidates: BTreeMap<(InodeId, INodeNo), Candidate>,
     last_number: u64,
     /// Has the shared nodes, which a process can use without a lookup, such as its working directory,
     /// and the candidates.
@@ -188,7 +189,7 @@ impl NodeTable {
                 let mut node: Node = table.saved.find_value(key).expect("the key is listed");
                 if node.entry.get_file().is_some() {
                     node.has_marks = node.is_pinned.is_some();
-                    table.candidates.insert((node.entry.id, INodeNo(number)), 0);
+                    table.candidates.insert((node.entry.id, INodeNo(number)), Candidate::default());
                 }
                 table.restore_node(INodeNo(number), node);
             }
@@ -271,10 +272,10 @@ impl NodeTable {
         self.saved.remove_values(key..=key);
     }
 
-    /// Records that `thread_id` may mount another file on the node `number`.
-    pub(crate) fn add_candidate(&mut self, number: INodeNo, thread_id: u32) -> Result<()> {
+    /// Records that another file may be mounted on the node `number`.
+    pub(crate) fn add_candidate(&mut self, number: INodeNo, candidate: Candidate) -> Result<()> {
         let id = self.get_node(number)?.entry.id;
-        self.candidates.insert((id, number), thread_id);
+        self.candidates.insert((id, number), candidate);
         self.save_candidate(number);
         Ok(())
     }
@@ -294,11 +295,11 @@ impl NodeTable {
         }
     }
 
-    /// Returns the number and the thread of each candidate with the inode and the name of `node`, oldest first.
-    pub(crate) fn list_candidates(&self, node: &Node) -> Vec<(INodeNo, u32)> {
+    /// Returns each candidate with the inode and the name of `node`, oldest first.
+    pub(crate) fn list_candidates(&self, node: &Node) -> Vec<(INodeNo, Candidate)> {
         let [first, last] = [0, u64::MAX].map(|number| (node.entry.id, INodeNo(number)));
         (self.candidates.range(first..=last))
-            .map(|(&(_, number), &thread_id)| (number, thread_id))
+            .map(|(&(_, number), &candidate)| (number, candidate))
             .filter(|(number, _)| self.nodes[number].0.key == node.key)
             .collect()
     }

@@ -64,13 +64,15 @@ impl ChangePermissions<'_> {
     }
 
     /// A capability applies only to the inodes whose owner is mapped in the caller's user namespace.
+    /// As in Linux, `FOWNER` needs no mapping of the group.
     fn has_capability(&self, capability: CapabilitySet) -> bool {
         let (thread_id, owner) = (self.context.pid(), self.node.get_owner());
         self.context.uid().is_none_or(|id| id == 0)
             || self.inspect_caller(|status| {
                 status.capabilities.contains(capability)
                     && is_id_mapped(thread_id, "uid_map", owner.user_id)
-                    && is_id_mapped(thread_id, "gid_map", owner.group_id)
+                    && (capability == CapabilitySet::FOWNER
+                        || is_id_mapped(thread_id, "gid_map", owner.group_id))
             })
     }
 

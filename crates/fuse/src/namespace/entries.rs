@@ -14,9 +14,9 @@ use piecelog_proto::namespace::{
     Precondition,
 };
 
-use crate::caller::system_call::may_resolve_mount_point;
 use crate::error::{Result, convert_error, convert_namespace_error};
 use crate::kernel_cache::attributes::{VersionStatus, build_attributes, get_default_owner};
+use crate::kernel_cache::covered_files::Candidate;
 use crate::kernel_cache::nodes::Node;
 use crate::namespace::Namespace;
 
@@ -89,10 +89,13 @@ impl Namespace {
                     node.needs_version_number = status.is_some_and(|status| {
                         self.files.has_open_of_moved_tag(thread_id, &node, status.version)
                     });
-                    let is_candidate = is_plain_file && may_resolve_mount_point(thread_id).await;
+                    let candidate = match is_plain_file {
+                        true => Candidate::inspect_lookup(thread_id).await,
+                        false => None,
+                    };
                     let (number, entry) = self.register_node(node, status);
-                    if is_candidate {
-                        self.kernel.nodes.lock().add_candidate(number, thread_id)?;
+                    if let Some(candidate) = candidate {
+                        self.kernel.nodes.lock().add_candidate(number, candidate)?;
                     }
                     return Ok(entry);
                 }
@@ -175,13 +178,12 @@ impl Namespace {
         Ok(self.register_node(node, None).1)
     }
 
-    /// Fails if `name` is no entry, but `NAME@SELECTOR` beside a file or a link `NAME`. A new file would
-    /// pass for that version, and hide it once it exists.
+    /// Fails if `name` is no entry, but `NAME@PATTERN` beside a file or a link `NAME`. A new file would hide
+    /// the tags that match later. A suffix without `*` may belong to an ordinary name, such as `job@host`.
     pub(crate) async fn refuse_missing_version(&self, parent: INodeNo, name: &OsStr) -> Result<()> {
         let ChildEntry { key, .. } = self.locate_child(parent, name)?;
-        let Some((name, _)) = key.name.rsplit_once('@').filter(|(name, _)| !name.is_empty()) else {
-            return Ok(());
-        };
+        let is_pattern = |&(name, suffix): &(&str, &str)| !name.is_empty() && suffix.contains('*');
+        let Some((name, _)) = key.name.rsplit_once('@').filter(is_pattern) else { return Ok(()) };
         match self.look_up(&EntryKey::new(key.directory, name)).await {
             Ok(inode) if inode.get_file().is_some() || inode.is_symbolic_link() => {
                 self.look_up(&key).await.map(drop)

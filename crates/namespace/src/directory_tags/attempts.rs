@@ -254,7 +254,7 @@ impl DirectoryTags {
             chunk_ids,
             lost_files: Default::default(),
             has_reused_name: false,
-            later_removal_unix_ms: 0,
+            later_removals: Default::default(),
         };
         self.insert_tree(TreeKey { directory, version }, tree);
         self.attempts[&id].draft = None;

@@ -19,7 +19,7 @@ use crate::fixture::{TestCluster, call_root, create_spec, read_text, run_cluster
 pub const RANGE: ByteRange = ByteRange { start: 0, end: 10 };
 const OUTAGE: Duration = Duration::from_secs(30);
 
-fn build_request(range: ByteRange, mode: LockMode) -> RangeRequest {
+pub fn build_request(range: ByteRange, mode: LockMode) -> RangeRequest {
     RangeRequest { range, mode, process_id: 1, is_ofd_wait: false }
 }
 
