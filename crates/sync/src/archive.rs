@@ -57,6 +57,10 @@ impl Archive {
         self.manifest.get_content(identity, version).is_some()
     }
 
+    pub fn get_content_size(&self, identity: Identity, version: u64) -> Option<u64> {
+        self.manifest.get_content(identity, version).map(|record| record.size)
+    }
+
     pub async fn load_tagged_tree(&self, directory: Identity, version: u64) -> Result<Tree> {
         let object = self.manifest.get_tagged_tree(directory, version);
         read_tree(&self.bucket, object.context("the archive lacks the tree of this tag")?).await

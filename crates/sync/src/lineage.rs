@@ -48,7 +48,11 @@ pub async fn scan_source(
         let tree = source.scan_tree(pass).await;
         tree.with_context(|| format!("cannot read the source {}", pass.source_name))
     };
-    let Some(store) = source.as_store() else { return Ok((scan_tree().await?, None)) };
+    let Some(store) = source.as_store() else {
+        let mut tree = scan_tree().await?;
+        omit_outdated_files(pass, update, &mut tree).await?;
+        return Ok((tree, None));
+    };
     let (current, recorded) = (store.get_formation(), update.get_formation());
     let (copies, cluster_id) = (update.list_copies().await?, store.get_cluster_id());
     let list_copies =
@@ -64,13 +68,18 @@ pub async fn scan_source(
         if is_same.is_none() {
             is_same = is_same_formation(store, update, &tree, &copies).await?;
         }
-        if is_same == Some(true) {
+        if is_same.unwrap_or_else(|| has_file_at_copied_path(&tree, &copies)) {
             let is_recovered =
                 recorded.is_some_and(|recorded| recorded.recovery_count < current.recovery_count);
             if !pass.options.overwrite {
                 check_losses(store, &tree, &copies, is_recovered && pass.options.delete).await?;
             }
             return Ok((tree, Some(Formation { scope, ..current })));
+        } else if is_same.is_none() {
+            tracing::warn!(
+                "the target may be the copy of an earlier formation, so its entries count as \
+                 replaced; without --delete, those with tags stay as NAME.~N~"
+            );
         }
     }
     ensure!(
@@ -82,9 +91,38 @@ pub async fn scan_source(
     Ok((scan_tree().await?, Some(current)))
 }
 
-/// Decides that for a target without a recorded formation. One copy with the commit time of its
+/// Removes from `tree` each outdated file of which the target has a later version.
+async fn omit_outdated_files(
+    pass: &Pass,
+    update: &dyn TargetUpdate,
+    tree: &mut Tree,
+) -> Result<()> {
+    let outdated = pass.take_outdated_files();
+    if outdated.is_empty() {
+        return Ok(());
+    }
+    for copy in update.list_copies().await? {
+        let file = tree.nodes.get(&copy.identity).and_then(|node| node.get_file());
+        if outdated.contains(&copy.identity)
+            && file.is_some_and(|file| Some(file.version) < copy.version)
+        {
+            tree.nodes.remove(&copy.identity);
+        }
+    }
+    tree.entries.retain(|_, identity| tree.nodes.contains_key(identity));
+    Ok(())
+}
+
+/// Returns whether one of the copied files has its inode ID at its path in `tree`. This decides if the
+/// source retains no copied version. A directory is no evidence, since each formation repeats its ID.
+fn has_file_at_copied_path(tree: &Tree, copies: &[&CopiedVersion]) -> bool {
+    let mut files = copies.iter().filter(|copy| copy.version.is_some());
+    files.any(|copy| tree.entries.get(&copy.path) == Some(&copy.identity))
+}
+
+/// Compares the formations for a target without a recorded one. One copy with the commit time of its
 /// version proves it. Without one, all copies must have the bytes of their versions. Returns `None`
-/// if the source retains none of those versions, so that no copy is of use.
+/// if the source retains none of those versions.
 async fn is_same_formation(
     store: &StoreSource,
     update: &dyn TargetUpdate,

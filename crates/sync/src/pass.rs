@@ -1,6 +1,7 @@
 //! The options, limits and failures of one pass.
 
 use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,6 +14,7 @@ use twox_hash::XxHash3_64;
 
 use crate::Progress;
 use crate::content::{BLOCK_BYTES, SourceChanged};
+use crate::tree::Identity;
 
 /// The number of inodes that are scanned or copied at a time.
 pub const MAX_CONCURRENT_INODES: usize = 128;
@@ -55,6 +57,8 @@ pub struct Pass {
     small_bytes: Semaphore,
     large_local_copies: Semaphore,
     failures: RefCell<Vec<Failure>>,
+    /// The files whose latest version the source has lost. The tree has an earlier one.
+    outdated_files: RefCell<BTreeSet<Identity>>,
     next_read_time: Cell<Instant>,
 }
 
@@ -70,6 +74,7 @@ impl Pass {
             small_bytes: Semaphore::new(MAX_CONCURRENT_SMALL_BYTES),
             large_local_copies: Semaphore::new(MAX_CONCURRENT_LARGE_TRANSFERS),
             failures: RefCell::default(),
+            outdated_files: RefCell::default(),
             next_read_time: Instant::now().into(),
         }
     }
@@ -99,6 +104,14 @@ impl Pass {
     pub fn record_failure(&self, path: &str, error: &anyhow::Error) {
         let (message, is_transient) = (format!("{error:#}"), error.is::<SourceChanged>());
         self.failures.borrow_mut().push(Failure { path: path.to_owned(), message, is_transient });
+    }
+
+    pub fn record_outdated_file(&self, identity: Identity) {
+        self.outdated_files.borrow_mut().insert(identity);
+    }
+
+    pub fn take_outdated_files(&self) -> BTreeSet<Identity> {
+        self.outdated_files.take()
     }
 
     pub fn into_failures(self) -> Vec<Failure> {

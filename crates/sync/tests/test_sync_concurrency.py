@@ -235,3 +235,17 @@ def test_entry_that_changes_during_each_scan_is_never_omitted(
         finally:
             stop.set()
         changes.result()
+
+
+def test_overlapping_scheduled_runs_update_a_store(sync, client, second_client, directory):
+    file, data = client.create(f"{directory}/grid"), generate_data(16 * MIB)
+    sync.run(directory, directory)
+    file.write(0, data)
+    copy = second_client.open(f"{directory}/grid")
+    # The rate limit makes the update last 6 s, so each run overlaps with the next one.
+    for _ in range(20):
+        sync.start(directory, directory, "--max-rate", "2MiB")
+        time.sleep(3)
+        if copy.stat().size:
+            break
+    assert copy.read().data == data

@@ -5,9 +5,12 @@ import os
 import shutil
 import subprocess
 import tempfile
+import threading
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
+from cluster_fixtures import wait_until
 from sync_support import MIB, describe_local_tree, generate_data, list_paths, start_slow_copy
 
 pytestmark = pytest.mark.xdist_group("sync-directories")
@@ -31,8 +34,52 @@ def test_damaged_file_is_reported(sync, backup, second_client, directory, damage
         backup = shutil.copytree(backup, backup.with_name("copy"))
     damage(backup / "first")
     sync.assert_failure("the manifest lists", f"file://{backup}", directory)
-    assert list(list_paths(second_client, directory)) == ["member", "member/third", "second"]
-    assert second_client.pin(f"{directory}/second@initial").read() == b"initial"
+    paths = ["first", "member", "member/third", "second"]
+    assert list(list_paths(second_client, directory)) == paths
+    for path in ["first", "first@initial", "second@initial"]:
+        assert second_client.pin(f"{directory}/{path}").read() == b"initial"
+
+
+def test_damaged_file_does_not_revert_its_copy(sync, backup, second_client, directory, tmp_path):
+    targets = [directory, f"file://{tmp_path}/restored"]
+    for target in targets:
+        sync.run(f"file://{backup}", target)
+    (backup / "first").unlink()
+    for target in targets:
+        sync.assert_failure("the manifest lists", f"file://{backup}", target, "--delete")
+    assert second_client.pin(f"{directory}/first").read() == b"first" * 1000
+    assert (tmp_path / "restored/first").read_bytes() == b"first" * 1000
+
+
+def test_repaired_backup_completes_a_restore(sync, backup, second_client, directory):
+    (backup / "first").unlink()
+    sync.assert_failure("the manifest lists", f"file://{backup}", directory)
+    sync.run(directory, f"file://{backup}")
+    sync.run(f"file://{backup}", directory)
+    assert second_client.pin(f"{directory}/first").read() == b"first" * 1000
+
+
+def test_entries_replaced_after_the_manifest_keep_their_tags(
+    sync, client, second_client, directory, tmp_path
+):
+    file = client.create(f"{directory}/grid")
+    file.add_tag("final", file.write(0, b"file"))
+    client.create(f"{directory}/member/state").write(0, b"directory")
+    client.add_directory_tag(f"{directory}/member", "step-0")
+    sync.run(directory, f"file://{tmp_path}/backup")
+    control_directory = tmp_path / "backup/.piecelog-sync"
+    manifest = (control_directory / "manifest").read_bytes()
+    client.remove(file.path)
+    client.create(file.path).write(0, b"replacement")
+    client.rename(f"{directory}/member", f"{directory}-moved")
+    client.create_directory(f"{directory}/member")
+    sync.run(directory, f"file://{tmp_path}/backup")
+    # This is the state after a pass that is killed before it writes the manifest.
+    (control_directory / "manifest").write_bytes(manifest)
+    sync.run(f"file://{tmp_path}/backup", directory)
+    assert second_client.pin(f"{directory}/grid").read() == b"replacement"
+    assert second_client.pin(f"{directory}/grid.~1~@final").read() == b"file"
+    assert second_client.pin(f"{directory}/member.~1~@step-0/state").read() == b"directory"
 
 
 def test_interrupted_first_backup_is_no_source(sync, client, directory, tmp_path):
@@ -146,3 +193,51 @@ def test_missing_objects_are_copied_again(sync, client, second_client, directory
     sync.run(f"file://{tmp_path}", directory)
     for path in ["@step-0/removed", "/kept@first", "/kept@second"]:
         assert second_client.pin(directory + path).read() == client.pin(directory + path).read()
+
+
+def test_lost_directory_tag_is_reported_until_it_is_deleted(
+    sync, client, second_client, directory, tmp_path
+):
+    file, address = client.create(f"{directory}/grid"), f"file://{tmp_path}"
+    file.write(0, b"step-0")
+    client.add_directory_tag(directory, "step-0")
+    sync.run(directory, address)
+    for path in list(tmp_path.glob(".piecelog-sync/objects/*")):
+        path.unlink()
+    client.remove_directory_tag(directory, "step-0")
+    file.write(0, b"step-1")
+    client.add_directory_tag(directory, "step-1")
+    sync.assert_failure("has lost the tree", directory, address)
+    sync.run(directory, address, "--delete")
+    sync.run(address, directory)
+    assert second_client.pin(f"{directory}@step-1/grid").read() == b"step-1"
+
+
+def test_growing_directory_without_birth_times_is_copied(
+    sync, cluster, client, directory, tmp_path
+):
+    for index in range(100):
+        client.create(f"{directory}/old-{index}")
+    mount_point, stop = tmp_path / "mount", threading.Event()
+    mount_point.mkdir()
+
+    def create_files():
+        for index in range(300):
+            Path(f"{mount_point}{directory}/new-{index}").write_bytes(b"")
+            if stop.wait(0.05):
+                return
+
+    mount = subprocess.Popen(["piecelog", "mount", mount_point], env=cluster.get_environment())
+    try:
+        wait_until(mount_point.is_mount)
+        with ThreadPoolExecutor() as executor:
+            creation = executor.submit(create_files)
+            try:
+                sync.run(f"file://{mount_point}{directory}", f"file://{tmp_path}/copy")
+            finally:
+                stop.set()
+            creation.result()
+    finally:
+        mount.terminate()
+        mount.wait()
+    assert len(list(tmp_path.glob("copy/old-*"))) == 100

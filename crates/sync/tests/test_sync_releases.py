@@ -7,7 +7,7 @@ import tarfile
 from pathlib import Path
 
 import pytest
-from cluster_fixtures import Cluster, choose_loopback_address
+from cluster_fixtures import Cluster, choose_loopback_address, is_expired, wait_until
 from sync_support import BUCKET, describe_store_tree, form_cluster_again
 
 import piecelog
@@ -65,6 +65,21 @@ def test_copies_are_restored_and_continued(sync, release_cluster, s3_url, tmp_pa
                 report = sync.run(f"/{name}", f"{target}/{name}", *options)
                 assert options or 0 < report["written_bytes"] <= 8192
         assert_restored(1)
+
+
+def test_tags_keep_their_paths_after_the_copied_versions_expire(sync, release_cluster, s3_url):
+    with piecelog.connect(release_cluster.config) as client:
+        files = [client.open(f"/imported/{name}") for name in ["first", "second"]]
+        for file in files:
+            for tag in file.list_tags():
+                file.remove_tag(tag.name)
+            file.set_retention(1, 0)
+        versions = {file.path: file.write(0, b"next") - 1 for file in files}
+        wait_until(lambda: all(is_expired(file, versions[file.path]) for file in files))
+        sync.run("/imported", f"{s3_url}/imported")
+        sync.run(f"{s3_url}/imported", "/restored")
+        assert client.pin("/restored/first@final").read() == b"first" * 20_000
+        assert client.pin("/restored/first").read(0, 4) == b"next"
 
 
 def test_copy_of_an_earlier_formation_is_not_continued(sync, release_cluster, s3_url, tmp_path):

@@ -111,3 +111,12 @@ def test_target_token_may_have_paths_but_no_user_id(
     config = second_cluster.create_writer_config(tmp_path, "--path", directory)
     sync.run(directory, directory, "--target-config", config)
     assert_equal_trees(client, second_client, directory)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the lock file exceeds the quota")
+def test_delete_frees_a_target_at_its_file_quota(sync, client, second_cluster, directory):
+    client.create(f"{directory}/obsolete")
+    sync.run(directory, directory)
+    second_cluster.run_command("quota", "set", directory, "--files", "1")
+    client.remove(f"{directory}/obsolete")
+    sync.run(directory, directory, "--delete")

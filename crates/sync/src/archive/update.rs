@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use async_trait::async_trait;
 use futures::{StreamExt, stream};
 use tokio::sync::Mutex;
@@ -168,6 +168,7 @@ impl<'a> ArchiveUpdate<'a> {
             merge_trees(self.pass, &self.manifest.borrow().tree, self.select_copied(tree, failed));
         merged.validate()?;
         self.remove_untagged_trees(&merged).await?;
+        self.report_lost_trees(&merged);
         // What a failed pass has copied is the base of the next one.
         let is_complete = !self.pass.has_failures();
         {
@@ -257,15 +258,56 @@ impl<'a> ArchiveUpdate<'a> {
             let tags = tree.nodes.get(directory).and_then(|node| node.get_tags());
             let tagged =
                 BTreeSet::from_iter(tags.into_iter().flatten().map(|(_, tag)| tag.version));
-            untagged.extend(objects.extract_if(.., |version, _| !tagged.contains(version)));
+            let removed = objects.extract_if(.., |version, _| !tagged.contains(version));
+            untagged.extend(removed.map(|(version, object)| ((*directory, version), object)));
             !objects.is_empty()
         });
-        for (_, object) in untagged {
-            let tree = read_tree(&self.bucket, object).await?;
-            self.manifest.borrow_mut().count_tree(&tree, -1);
+        let mut has_lost_tree = false;
+        for (key, object) in untagged {
             self.is_changed.set(true);
+            if self.damage.borrow().contains(&key) {
+                has_lost_tree = true;
+            } else {
+                let tree = read_tree(&self.bucket, object).await?;
+                self.manifest.borrow_mut().count_tree(&tree, -1);
+            }
+        }
+        if has_lost_tree { self.recount_trees().await } else { Ok(()) }
+    }
+
+    /// Computes each `tree_count` from the tagged trees. If one of them is lost, the counts stay.
+    async fn recount_trees(&self) -> Result<()> {
+        let mut objects = Vec::new();
+        for (&directory, versions) in &self.manifest.borrow().tagged_trees {
+            if !versions.keys().all(|&version| self.has_tagged_tree(directory, version)) {
+                return Ok(());
+            }
+            objects.extend(versions.values().copied());
+        }
+        for versions in self.manifest.borrow_mut().contents.values_mut() {
+            Arc::make_mut(versions).values_mut().for_each(|record| record.tree_count = 0);
+        }
+        for object in objects {
+            let tree = read_tree(&self.bucket, object).await?;
+            self.manifest.borrow_mut().count_tree(&tree, 1);
         }
         Ok(())
+    }
+
+    /// Records a failure for each directory tag in `tree` whose object is lost, since a restore into
+    /// a store stops at that tag.
+    fn report_lost_trees(&self, tree: &Tree) {
+        for (path, directory, tags) in tree.list_tagged_directories() {
+            for (name, tag) in tags {
+                if self.damage.borrow().contains(&(directory, tag.version)) {
+                    let error = anyhow!(
+                        "the archive has lost the tree of tag {name:?}; --delete removes the tag \
+                         if the source lacks it"
+                    );
+                    self.pass.record_failure(path, &error);
+                }
+            }
+        }
     }
 
     async fn copy_content(

@@ -15,11 +15,15 @@ use super::attributes::compute_local_mode;
 use super::directory::{Directory, skip_missing};
 use super::journal::{Record, read_records};
 use super::scan::{Scanner, Status};
-use super::target::is_local_kind;
+use super::target::{STAGING_DIRECTORY_NAME, is_local_kind};
 use crate::archive::{Archive, DirectoryBucket, MANIFEST_NAME};
 use crate::content::{SourceChanged, run_blocking};
+use crate::mirror::is_staging_path;
 use crate::pass::Pass;
-use crate::tree::{Attributes, Identity, Kind, Node, RESERVED_NAME, ROOT_OWNER, is_within};
+use crate::tree::{
+    Attributes, Identity, Kind, Node, RESERVED_NAME, ROOT_OWNER, choose_backup_path, is_within,
+    join_path, split_path,
+};
 
 pub type Entries = BTreeMap<String, (Status, Node)>;
 /// An entry that only the archive has lacks a status.
@@ -31,6 +35,8 @@ pub struct Backup {
     records: BTreeMap<Identity, Record>,
     /// The manifest is the last file that a pass writes.
     manifest_status: Status,
+    /// The origins of the copies that a pass has linked into the staging directory to move them.
+    moving: BTreeSet<Identity>,
 }
 
 impl Backup {
@@ -43,12 +49,20 @@ impl Backup {
             };
             let directory = scanner.top.open_directory(RESERVED_NAME)?;
             let status = skip_missing(scanner.read_status(&*directory.0, MANIFEST_NAME))?;
-            Ok(Some((bucket, read_records(&directory)?, status)))
+            let records = read_records(&directory)?;
+            // Only the writer of the backup may list the staging directory.
+            let staged = scanner.list_entries(&join_path(RESERVED_NAME, STAGING_DIRECTORY_NAME));
+            let moving = staged.into_iter().flat_map(|(entries, _)| entries);
+            let moving = moving
+                .filter(|(path, _)| !is_staging_path(path))
+                .filter_map(|(_, status)| Some(records.get(&status.identity)?.origin))
+                .collect();
+            Ok(Some((bucket, records, status, moving)))
         });
-        let Some((bucket, records, status)) = control.await? else { return Ok(None) };
+        let Some((bucket, records, status, moving)) = control.await? else { return Ok(None) };
         match Archive::load(Arc::new(bucket)).await?.zip(status) {
             Some((archive, manifest_status)) => {
-                Ok(Some(Self { archive, records, manifest_status }))
+                Ok(Some(Self { archive, records, manifest_status, moving }))
             }
             None => bail!(
                 "it is a copy that `piecelog sync` has not completed; complete it, or remove its \
@@ -61,12 +75,12 @@ impl Backup {
         self.archive
     }
 
-    /// Gives `entries` their identities and tags, and adds those that the archive has in full. Records
-    /// a failure for each other file that is missing or truncated.
+    /// Gives `entries` their identities and tags, and adds those that the archive has. A file that
+    /// is missing or truncated gets its newest tagged version, and a failure unless that is the latest.
     pub fn identify_entries(&self, pass: &Pass, entries: Entries) -> IdentifiedEntries {
         let (archived, identities) = (self.archive.get_tree(), self.match_inodes(&entries));
         let has_journal = self.records.contains_key(&entries[""].0.identity);
-        let used = BTreeSet::from_iter(identities.values().copied());
+        let mut used = BTreeSet::from_iter(identities.values().copied());
         let (mut identified, mut truncated_paths) = (IdentifiedEntries::new(), BTreeSet::new());
         for (path, (status, node)) in entries {
             let identity = identities.get(&status.identity).copied().unwrap_or(status.identity);
@@ -84,6 +98,7 @@ impl Backup {
                         format!("has {} bytes, but the manifest lists {}", status.size, file.size);
                     record_damage(pass, &path, &damage);
                     truncated_paths.insert(path);
+                    used.remove(&identity);
                 }
                 None => {
                     let node = self.merge_node((&status, node), archived_node, record);
@@ -92,21 +107,39 @@ impl Backup {
             }
         }
         for (path, &identity) in &archived.entries {
-            if identified.contains_key(path) || truncated_paths.contains(path) {
-                continue;
-            } else if used.contains(&identity) {
-                tracing::warn!(path, "the directory has this entry only under another path");
+            let is_path_taken = identified.contains_key(path);
+            if used.contains(&identity) {
+                if !is_path_taken {
+                    tracing::warn!(path, "the directory has this entry only under another path");
+                }
                 continue;
             }
             let mut node = archived.nodes[&identity].clone();
+            let is_replaced = self.archive.is_replaced(path, identity)
+                || is_path_taken && !self.moving.contains(&identity);
+            if is_replaced && is_path_taken && !node.has_tags() {
+                continue;
+            }
             if let Kind::File(file) = &mut node.kind {
-                if self.archive.is_replaced(path, identity) {
-                    file.version = file.list_tagged_versions().pop_last().unwrap_or(file.version);
+                let is_archived = self.archive.has_content(identity, file.version);
+                if is_replaced || !is_archived {
+                    let version = file.list_tagged_versions().pop_last().unwrap_or(file.version);
+                    let size = self.archive.get_content_size(identity, version);
+                    if !is_replaced || size.is_none() {
+                        pass.record_outdated_file(identity);
+                        if !truncated_paths.contains(path) {
+                            record_damage(pass, path, "is missing, but the manifest lists it");
+                        }
+                    }
+                    let Some(size) = size else { continue };
+                    (file.version, file.size) = (version, size);
                 }
-                if !self.archive.has_content(identity, file.version) {
-                    record_damage(pass, path, "is missing, but the manifest lists it");
-                    continue;
-                }
+            }
+            let parent = identified.get(split_path(path).0);
+            if node.has_tags() && !parent.is_some_and(|(_, _, parent)| parent.is_directory()) {
+                let message = "the entry has tags, but its parent directory is missing";
+                pass.record_failure(path, &SourceChanged(message.into()).into());
+                continue;
             }
             if is_local_kind(&node.kind) && !self.archive.is_replaced(path, identity) {
                 tracing::warn!(
@@ -114,7 +147,10 @@ impl Backup {
                     "the directory lacks an entry, which is copied from its archive"
                 );
             }
-            identified.insert(path.clone(), (identity, None, node));
+            let is_used =
+                |path: &str| identified.contains_key(path) || archived.entries.contains_key(path);
+            let path = if is_path_taken { choose_backup_path(path, is_used) } else { path.clone() };
+            identified.insert(path, (identity, None, node));
         }
         identified
     }
@@ -218,9 +254,7 @@ impl Backup {
 
 /// A concurrent pass to the directory can cause it too, so the pass is repeated.
 fn record_damage(pass: &Pass, path: &str, damage: &str) {
-    let message = format!(
-        "the file {damage}; to copy the directory as it is, without tags, remove its {RESERVED_NAME}"
-    );
+    let message = format!("the file {damage}; only its tagged versions can be copied");
     pass.record_failure(path, &SourceChanged(message).into());
 }
 

@@ -1,6 +1,6 @@
 //! Lists a local tree.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::os::fd::AsFd;
 
@@ -98,6 +98,12 @@ impl Scanner {
         entries: &BTreeMap<String, Identity>,
         start_unix_ns: i64,
     ) -> bool {
+        let identities = BTreeSet::from_iter(entries.values());
+        let is_older = |status: &Status| match status.created_unix_ns {
+            // Without a birth time, an unlisted inode counts as new if it was modified since the start.
+            0 => status.modified_unix_ns < start_unix_ns || identities.contains(&status.identity),
+            created_unix_ns => created_unix_ns < start_unix_ns,
+        };
         let mut directories = vec![String::new()];
         while let Some(path) = directories.pop() {
             let listing = self.top.open_directory(&path);
@@ -128,7 +134,7 @@ impl Scanner {
                         Ok(None) => return true,
                         Err(_) => continue,
                     };
-                    if listed != Some(&status.identity) && status.created_unix_ns < start_unix_ns {
+                    if listed != Some(&status.identity) && is_older(&status) {
                         return true;
                     }
                     is_directory = status.is_directory();

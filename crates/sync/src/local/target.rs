@@ -30,7 +30,7 @@ use crate::mirror::{
 use crate::pass::Pass;
 use crate::tree::{Attributes, Identity, Kind, Node, RESERVED_NAME, Tree, split_path};
 
-const STAGING_DIRECTORY_NAME: &str = "staging";
+pub const STAGING_DIRECTORY_NAME: &str = "staging";
 
 pub struct LocalTarget {
     pub path: PathBuf,

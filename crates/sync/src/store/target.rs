@@ -65,13 +65,9 @@ impl Target for StoreTarget {
         }
         let top = look_up_directory(client, &self.path).await?;
         // Otherwise two processes would keep taking the lock from each other.
-        let wait_timeout = if self.has_lost_lock.replace(true) {
-            client.options().timeout
-        } else {
-            Duration::ZERO
-        };
+        let wait_timeout =
+            if self.has_lost_lock.take() { client.options().timeout } else { Duration::ZERO };
         let lock = TargetLock::acquire(pass, client, top, wait_timeout).await;
-        self.has_lost_lock.set(lock.as_ref().is_err_and(|error| error.is::<TargetTaken>()));
         let lock = lock.context("cannot create the lock file")?;
         let (_, details) = client.fetch_details(top.into()).await?;
         let value = details.extended_attributes.get(&format_formation_name(pass));
@@ -342,11 +338,15 @@ impl<'a> StoreMirror<'a> {
     async fn require_entry(&self, path: &str, entry: &Entry) -> Result<ChangeOptions> {
         let inode = self.scan.inodes[path];
         if entry.origin.is_some() && inode.get_file().is_some() && !self.pass.options.overwrite {
-            let state = fetch_state(self.client, inode).await?;
-            ensure!(
-                is_state_modified(self.pass, self.client, &state).await? == Some(false),
-                "another client has written to the target during the copy"
-            );
+            let mut state = fetch_state(self.client, inode).await?;
+            while is_state_modified(self.pass, self.client, &state).await? != Some(false) {
+                // This pass may have updated the file through another link after the marker was read.
+                let earlier = std::mem::replace(&mut state, fetch_state(self.client, inode).await?);
+                ensure!(
+                    self.decode_marker(&earlier) != self.decode_marker(&state),
+                    "another client has written to the target during the copy"
+                );
+            }
         }
         let (location, expected) = (locate_entry(self.top, path)?, ExpectedEntry::Inode(inode.id));
         Ok(ChangeOptions {
