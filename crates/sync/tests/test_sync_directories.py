@@ -82,6 +82,20 @@ def test_entries_replaced_after_the_manifest_keep_their_tags(
     assert second_client.pin(f"{directory}/member.~1~@step-0/state").read() == b"directory"
 
 
+def test_file_with_only_a_staging_link_is_reported(sync, client, directory, tmp_path):
+    client.create(f"{directory}/grid").write(0, b"data")
+    backup = tmp_path / "backup"
+    sync.run(directory, f"file://{backup}")
+    manifest = (backup / ".piecelog-sync/manifest").read_bytes()
+    client.rename(f"{directory}/grid", f"{directory}/moved")
+    client.create(f"{directory}/grid")
+    sync.run(directory, f"file://{backup}")
+    # This is the state after a pass that is killed before it gives the file its new path.
+    (backup / ".piecelog-sync/manifest").write_bytes(manifest)
+    (backup / "moved").rename(backup / ".piecelog-sync/staging/0-0.moved.0")
+    sync.assert_failure("the manifest lists", f"file://{backup}", directory)
+
+
 def test_interrupted_first_backup_is_no_source(sync, client, directory, tmp_path):
     client.create(f"{directory}/grid").write(0, generate_data(12 * MIB))
     process = start_slow_copy(sync, directory, f"file://{tmp_path}")
@@ -211,6 +225,21 @@ def test_lost_directory_tag_is_reported_until_it_is_deleted(
     sync.run(directory, address, "--delete")
     sync.run(address, directory)
     assert second_client.pin(f"{directory}@step-1/grid").read() == b"step-1"
+
+
+def test_lost_index_does_not_fail_later_backups(sync, client, directory, tmp_path):
+    file = client.create(f"{directory}/grid")
+    # The index of more than four ranges is an object.
+    for index in range(6):
+        file.write(index * 4 * MIB, b"data")
+    file.add_tag("final")
+    sync.run(directory, f"file://{tmp_path}")
+    for path in list(tmp_path.glob(".piecelog-sync/objects/*")):
+        path.unlink()
+    client.remove(file.path)
+    client.create(f"{directory}/later")
+    sync.run(directory, f"file://{tmp_path}")
+    assert (tmp_path / "later").exists()
 
 
 def test_growing_directory_without_birth_times_is_copied(

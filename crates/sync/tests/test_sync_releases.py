@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 from cluster_fixtures import Cluster, choose_loopback_address, is_expired, wait_until
-from sync_support import BUCKET, describe_store_tree, form_cluster_again
+from sync_support import BUCKET, describe_store_tree, form_cluster_again, list_paths
 
 import piecelog
 
@@ -80,6 +80,19 @@ def test_tags_keep_their_paths_after_the_copied_versions_expire(sync, release_cl
         sync.run(f"{s3_url}/imported", "/restored")
         assert client.pin("/restored/first@final").read() == b"first" * 20_000
         assert client.pin("/restored/first").read(0, 4) == b"next"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no file proves the formation")
+def test_directory_tags_keep_their_paths_after_all_files_are_removed(sync, release_cluster, s3_url):
+    with piecelog.connect(release_cluster.config) as client:
+        for tag in client.list_directory_tags("/run/member"):
+            client.remove_directory_tag("/run/member", tag.name)
+        for path, kind in list_paths(client, "/run").items():
+            if kind == "file":
+                client.remove(f"/run/{path}")
+        sync.run("/run", f"{s3_url}/run")
+        sync.run(f"{s3_url}/run", "/restored")
+        assert "step-0" in [tag.name for tag in client.list_directory_tags("/restored/member")]
 
 
 def test_copy_of_an_earlier_formation_is_not_continued(sync, release_cluster, s3_url, tmp_path):

@@ -91,9 +91,10 @@ async fn list_damage(bucket: &Arc<dyn Bucket>, manifest: &Manifest) -> Result<Da
 
 async fn delete_unused_objects(bucket: &Arc<dyn Bucket>, manifest: &Manifest) -> Result<()> {
     let listed_bucket = bucket.clone();
-    let names = run_blocking(move || listed_bucket.list_objects()).await?.into_iter();
-    let mut unused =
-        BTreeSet::from_iter(names.filter(|name| name.generation <= manifest.generation));
+    let names = run_blocking(move || listed_bucket.list_objects()).await?;
+    let names = BTreeSet::from_iter(names);
+    let mut unused = names.clone();
+    unused.retain(|name| name.generation <= manifest.generation);
     for object in manifest.tagged_trees.values().flat_map(BTreeMap::values) {
         unused.remove(&object.name);
     }
@@ -103,6 +104,11 @@ async fn delete_unused_objects(bucket: &Arc<dyn Bucket>, manifest: &Manifest) ->
             unused.remove(&object.name);
         }
     }
+    // The layers of a lost index are unreachable.
+    let records = records.into_iter().filter(|record| match &record.index {
+        IndexLocation::Object(object) => names.contains(&object.name),
+        IndexLocation::Inline(_) => true,
+    });
     let indexes = stream::iter(records).map(|record| record.load_index(bucket));
     let mut indexes = indexes.buffer_unordered(MAX_CONCURRENT_INODES);
     while let Some(index) = indexes.try_next().await? {

@@ -413,6 +413,8 @@ impl TargetUpdate for ArchiveUpdate<'_> {
     async fn open_copy(&self, copy: &CopiedVersion) -> Result<Option<Arc<dyn Content>>> {
         let versions = self.manifest.borrow().contents.get(&copy.identity).cloned();
         let record = versions.as_ref().and_then(|versions| versions.get(&copy.version?));
+        let is_damaged = |version| self.damage.borrow().contains(&(copy.identity, version));
+        let record = record.filter(|_| !copy.version.is_some_and(is_damaged));
         let Some(record) = record else { return Ok(None) };
         Ok(Some(Arc::new(ArchiveContent::open(&self.bucket, record, Default::default()).await?)))
     }

@@ -91,17 +91,31 @@ impl Scanner {
         Ok((entries, errors))
     }
 
+    /// Returns the inodes of the tree if the file system of its top records no birth times.
+    pub fn list_undated_inodes(&self) -> Result<BTreeSet<Identity>> {
+        if self.read_path_status("")?.created_unix_ns != 0 {
+            return Ok(BTreeSet::new());
+        }
+        Ok(self.list_entries("")?.0.into_values().map(|status| status.identity).collect())
+    }
+
     /// Returns whether `entries`, which were listed from the top after `start_unix_ns`, may lack the
     /// current path of an older inode. Only a rename or a link during the listing causes that.
+    /// `earlier_identities` are the result of [`Self::list_undated_inodes`] before the listing.
     pub fn has_missed_rename(
         &self,
         entries: &BTreeMap<String, Identity>,
         start_unix_ns: i64,
+        earlier_identities: &BTreeSet<Identity>,
     ) -> bool {
         let identities = BTreeSet::from_iter(entries.values());
         let is_older = |status: &Status| match status.created_unix_ns {
-            // Without a birth time, an unlisted inode counts as new if it was modified since the start.
-            0 => status.modified_unix_ns < start_unix_ns || identities.contains(&status.identity),
+            // Without a birth time, an inode is new if no listing has it and it was modified since.
+            0 => {
+                status.modified_unix_ns < start_unix_ns
+                    || identities.contains(&status.identity)
+                    || earlier_identities.contains(&status.identity)
+            }
             created_unix_ns => created_unix_ns < start_unix_ns,
         };
         let mut directories = vec![String::new()];

@@ -124,7 +124,7 @@ impl Source for LocalSource {
 
 /// Lists the tree until no rename has hidden an entry from the listing.
 fn read_entries(scanner: &Scanner) -> Result<(Entries, ScanErrors)> {
-    let mut attempt_count = 0;
+    let (mut attempt_count, earlier_identities) = (0, scanner.list_undated_inodes()?);
     loop {
         let start_time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
         let (statuses, mut errors) = scanner.list_entries("")?;
@@ -145,7 +145,8 @@ fn read_entries(scanner: &Scanner) -> Result<(Entries, ScanErrors)> {
             identities.insert(path, status.identity);
         }
         attempt_count += 1;
-        if scanner.has_missed_rename(&identities, start_time.as_nanos() as i64) {
+        if scanner.has_missed_rename(&identities, start_time.as_nanos() as i64, &earlier_identities)
+        {
             if attempt_count < MAX_LISTING_COUNT {
                 continue;
             }
