@@ -73,6 +73,14 @@ impl RootService {
         let idle_time =
             if heartbeat.info.is_up { Duration::ZERO } else { self.options.down_timeout };
         let replica = self.get_leading_replica()?;
+        let map = replica.read_state().membership.map.clone();
+        // The handshake has checked this too, but perhaps before the version was enabled.
+        if format_version < map.format_version && !map.nodes.contains_key(&node) {
+            return Err(RpcError::Refused(format!(
+                "the cluster has format version {}, but the node supports only {format_version}",
+                map.format_version
+            )));
+        }
         if replica.read_state().membership.needs_registration(node, &heartbeat.info) {
             self.register_node(heartbeat).await?;
         }

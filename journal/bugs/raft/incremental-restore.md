@@ -14,3 +14,7 @@ Storing the segment's ctime with each batch was rejected, because it costs a sec
 **Cost.** One `stat` when the watermark is opened. After a `chmod` of only the current segment of an idle node, its next start needs all voters. Format 4 ignores the new bytes.
 
 **Tests.** `an_incremental_restore_is_detected`, and `a_restore_of_only_the_changed_files_is_detected` on a real file system.
+
+**The check for a restore in place does not fire.** An independent test of the fix lost a write with `cp -p`: `WriteAheadLog::open` replays the log first, which writes the tail of the segment again and so
+sets its mtime to its ctime. The unit test omits the replay. To try: read the metadata before the replay, and make the verdict durable before that write. It needs a test for needless waits after a
+power loss, which the replay has hidden so far. `a_restore_in_place_that_sets_no_times_is_detected` is expected to fail.

@@ -39,14 +39,19 @@ impl Namespace {
     pub fn rebuild_tagged_paths(&mut self) {
         let tags = &mut self.directory_tags;
         tags.paths = Default::default();
-        let mut selectors = std::mem::take(&mut tags.ended_names).0;
-        for (key, tree) in &tags.trees {
-            let names = [key.version.to_string().into()].into_iter().chain(tree.name.clone());
-            selectors.extend(names.map(|name| (key.directory, name)));
-        }
-        for (directory, selector) in selectors {
-            if self.tree.get_inode(&directory.into()).is_ok() {
-                self.record_selectors(directory, &selector..=&selector);
+        let (ended_names, last_version) =
+            (std::mem::take(&mut tags.ended_names), tags.last_version);
+        let trees = tags.trees.iter().map(|(key, tree)| (key.directory, tree.name.clone()));
+        let ended_names =
+            ended_names.0.into_iter().map(|(directory, name)| (directory, Some(name)));
+        for (directory, name) in Vec::from_iter(ended_names.chain(trees)) {
+            if self.tree.get_inode(&directory.into()).is_err() {
+                continue;
+            }
+            // The directory of an ended version is unknown.
+            self.record_selectors(directory, 1..=last_version.0);
+            if let Some(name) = &name {
+                self.record_selectors(directory, name..=name);
             }
         }
     }

@@ -160,7 +160,11 @@ impl DirectoryTags {
     /// Fails with `VersionExpired` if `selector` matches the name of a tag that has ended.
     fn check_ended_names(&self, directory: InodeId, selector: &VersionSelector) -> Result<()> {
         let pattern = match selector {
-            VersionSelector::Number(_) => return Ok(()),
+            &VersionSelector::Number(version) => {
+                let has_ended_name = self.ended_names.find_name(directory, "*").is_some();
+                let key = TreeKey { directory, version };
+                return if has_ended_name { self.get_tree(key).map(drop) } else { Ok(()) };
+            }
             VersionSelector::Latest => "*",
             VersionSelector::Tag(pattern) => pattern,
         };

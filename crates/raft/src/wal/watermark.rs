@@ -313,6 +313,14 @@ mod tests {
         assert!(!is_complete_after(|segment, _| restore_in_place(segment), false).await);
     }
 
+    /// A known bug. The replay at a start also gives the segment such times before they are checked.
+    #[tokio::test]
+    #[should_panic(expected = "the restore is not detected")]
+    async fn a_restore_in_place_that_sets_no_times_is_detected() {
+        let overwrite = |path: &Path, _: &Path| fs::write(path, fs::read(path).unwrap()).unwrap();
+        assert!(!is_complete_after(overwrite, false).await, "the restore is not detected");
+    }
+
     #[tokio::test]
     async fn a_change_of_modes_that_the_node_has_noticed_is_no_restore() {
         let change_modes = |segment: &Path, watermark: &Path| {

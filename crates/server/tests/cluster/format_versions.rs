@@ -5,7 +5,7 @@ use std::time::Duration;
 use piecelog_admin::collect_cluster_status;
 use piecelog_proto::control::Heartbeat;
 use piecelog_proto::membership::GetMapUpdate;
-use piecelog_proto::{FORMAT_VERSION, GroupId};
+use piecelog_proto::{FORMAT_VERSION, GroupId, NodeId};
 use piecelog_rpc::ConnectionPool;
 use tokio::time::{Instant, sleep};
 
@@ -58,5 +58,19 @@ fn a_version_is_enabled_once_all_nodes_support_it_and_then_required_only_of_node
         let error =
             pool.call(&endpoint, &GetMapUpdate { known_version: 0 }, deadline).await.unwrap_err();
         assert!(error.to_string().contains("install the cluster's release"), "{error}");
+    });
+}
+
+#[test]
+fn a_connected_node_of_an_earlier_version_cannot_join() {
+    run_unstarted(1, create_spec(3), async |cluster| {
+        cluster.start_nodes(0..3).await;
+        cluster.wait_until_ready().await;
+        let context = cluster.get_node(0).context();
+        let info = cluster.get_map().nodes[&context.node_id].clone();
+        let heartbeat = Heartbeat { node: NodeId(7), info, format_version: FORMAT_VERSION - 1 };
+        let deadline = Instant::now() + Duration::from_secs(5);
+        let result = context.call_group_directly(GroupId::ROOT, &heartbeat, deadline).await;
+        assert!(format!("{result:?}").contains("the node supports only"), "{result:?}");
     });
 }

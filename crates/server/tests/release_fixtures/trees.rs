@@ -9,6 +9,8 @@ use crate::simulated_cluster::{Archive, NODE_COUNT};
 use crate::{Manifest, verify_versions};
 
 const FORMAT_4_RELEASE: &str = "fac6fc10";
+/// The first of the ended tags, by its version.
+const ENDED_VERSION_PATH: &str = "/snapshot-tree@1/changed";
 
 /// A path through a directory tag that was removed.
 #[derive(Clone, Deserialize)]
@@ -26,7 +28,8 @@ pub struct ExpectedQuota {
 async fn verify_trees(client: &Client, manifest: &Manifest) {
     verify_versions(client, manifest).await;
     assert!(collect_cluster_status(client).await.sealed_bytes >= 7 << 20);
-    for EndedTag { path } in &manifest.ended_tags {
+    let paths = manifest.ended_tags.iter().map(|EndedTag { path }| path.as_str());
+    for path in paths.chain([ENDED_VERSION_PATH]) {
         let error = client.open_versioned(path, false).await.map(drop).expect_err(path);
         assert_eq!(error.kind, ErrorKind::VersionExpired, "{error}");
     }
