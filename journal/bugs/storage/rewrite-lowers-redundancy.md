@@ -16,3 +16,13 @@ six shards would double the space of sealed data for good.
 in memory. A rewrite waits for its slowest member. A log group declines inline writes after the second failed pack instead of the first.
 
 **Tests.** `crates/server/tests/cluster/rewrites.rs`, and `a_required_member_gets_its_request_and_must_acknowledge_it`.
+
+## The postponement has two open regressions
+
+An independent test of the fix stopped one of three storage nodes.
+
+- After 10,000 writes of mixed strides to one block, its reads timed out, also after the node had returned. Above `max_plan_runs`, a plan halves its window until few runs overlap it, which for strided
+  runs is about one stride. A burst of 20,000 such writes does the same without a fault, and did so before the fix. `a_block_with_many_strided_runs_needs_few_plans` is expected to fail.
+- Strided overwrites filled disks of 256 MiB, and writes failed for 17 to 35 s. A quorum suffices only at 5% of free space, and uploads stop at 3%.
+
+The fix stays, because the old bug lost data. Not tried yet: paging a plan by its runs, and accepting a quorum from 25% of free space or for a block near `max_plan_runs`.

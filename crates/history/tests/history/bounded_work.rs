@@ -180,3 +180,17 @@ fn one_command_changes_few_blocks_that_have_many_entries() {
     let added_entry_count = (harness.state.get_status().index_bytes - previous_bytes) / 80;
     assert!((1..50).contains(&added_entry_count), "{added_entry_count} blocks changed");
 }
+
+/// A known bug: a plan shrinks its window until few runs overlap it, but strided runs span the block.
+#[test]
+#[should_panic(expected = "a plan resolves only")]
+fn a_block_with_many_strided_runs_needs_few_plans() {
+    let mut harness = Harness::new(HistoryOptions { max_plan_runs: 8, ..Default::default() });
+    for offset in 0..12 {
+        let rows = StridedRange { offset, length: 1, stride: 16, count: 4096 };
+        let record = harness.create_record(&[rows]);
+        harness.commit_change(FILE, create_write(record)).unwrap();
+    }
+    let plan = harness.resolve_range(FILE, Version(12), ByteRange::new(0, 65_536)).unwrap();
+    assert!(plan.resolved_end >= 4096, "a plan resolves only {} bytes", plan.resolved_end);
+}

@@ -50,6 +50,8 @@ async fn verify_redundancy(cluster: &Cluster<'_>, client: &Client) {
     cluster.wait_until_ready().await;
     let report = verify_path(client, "/", drop).await.unwrap();
     assert!(report.is_success() && report.unreachable_nodes.is_empty(), "{report}");
+    piecelog_admin::fetch_settings(client).await.unwrap();
+    assert_eq!(client.router().get_map().format_version, FORMAT_VERSION);
 }
 
 #[test]
