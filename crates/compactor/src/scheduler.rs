@@ -23,6 +23,10 @@ use crate::read_costs::ReadCosts;
 const MAX_CANDIDATE_COUNT: usize = 1024;
 /// Limits the share of the leader's time that the scanner takes, however many workers ask.
 const MIN_SCAN_INTERVAL: Duration = Duration::from_millis(40);
+/// The image of a block with this many inputs, or this many overwritten bytes, is urgent. Otherwise an
+/// outage would let its reads exceed one plan, or its garbage fill the disks.
+const URGENT_PIECE_COUNT: u32 = 2048;
+const URGENT_HIDDEN_BYTES: u64 = 32 << 20;
 
 #[derive(Clone, Debug)]
 pub struct SchedulerOptions {
@@ -150,8 +154,8 @@ impl Scheduler {
         }
         let mut keys = self.assign_images(state, log, request);
         keys.sort_unstable();
-        let tasks =
-            keys.chunk_by(|left, right| (left.file, left.version) == (right.file, right.version));
+        let describe_task = |key: &ImageKey| (key.file, key.version, is_urgent(log, *key));
+        let tasks = keys.chunk_by(|left, right| describe_task(left) == describe_task(right));
         tasks.map(|keys| build_task(log, request.group, keys)).collect()
     }
 
@@ -222,7 +226,13 @@ fn get_task_key(key: ImageKey) -> ImageKey {
     }
 }
 
-/// `keys` are ascending and belong to one version of one file.
+fn is_urgent(log: &LogState, key: ImageKey) -> bool {
+    log.get_image_inputs(get_task_key(key)).is_some_and(|inputs| {
+        inputs.piece_count >= URGENT_PIECE_COUNT || inputs.hidden_bytes >= URGENT_HIDDEN_BYTES
+    })
+}
+
+/// `keys` are ascending, belong to one version of one file, and are equally urgent.
 fn build_task(log: &LogState, group: GroupId, keys: &[ImageKey]) -> CompactionTask {
     let (id, block_bytes) = (keys[0].file, u64::from(log.options().block_bytes));
     let get_range = |&ImageKey { block_index, .. }| {
@@ -234,7 +244,12 @@ fn build_task(log: &LogState, group: GroupId, keys: &[ImageKey]) -> CompactionTa
         ImageVersion::Held(version) => Some(version),
     };
     let ranges = keys.iter().map(get_range).collect();
-    CompactionTask { file: FileKey { group, id }, ranges, base_version }
+    CompactionTask {
+        file: FileKey { group, id },
+        ranges,
+        base_version,
+        is_urgent: is_urgent(log, keys[0]),
+    }
 }
 
 impl SchedulerState {

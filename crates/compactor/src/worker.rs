@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use piecelog_client::{Client, ClientOptions};
+use piecelog_client::{Client, ClientOptions, Snapshot};
 use piecelog_proto::compaction::{BLOCK_BYTES, CompactionTask, TakeCompactionTasks, TakeSealTask};
 use piecelog_proto::log::VersionSelector;
 use piecelog_proto::log_activity::LogEvent;
@@ -190,12 +190,16 @@ impl Worker {
             }
             None => None,
         };
+        let commit_image = async |snapshot: &Snapshot, base| match task.is_urgent {
+            true => snapshot.commit_urgent_image(&task.ranges, base).await,
+            false => snapshot.commit_image(&task.ranges, base).await,
+        };
         // Sharing bytes with the latest version would let a pin or tag keep that whole image too.
         if let Some(base) = &base
             && base.version() < file.stat().await?.oldest_contiguous_version
         {
-            return base.commit_image(&task.ranges, None).await;
+            return commit_image(base, None).await;
         }
-        file.pin(VersionSelector::Latest).await?.commit_image(&task.ranges, base.as_ref()).await
+        commit_image(&file.pin(VersionSelector::Latest).await?, base.as_ref()).await
     }
 }

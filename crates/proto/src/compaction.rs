@@ -38,6 +38,9 @@ pub struct CompactionTask {
     /// An older version that stays retained, and so needs an image too. If it is a pinned or tagged
     /// version below the oldest contiguous one, only it needs an image.
     pub base_version: Option<Version>,
+    /// The blocks have so many writes that they cannot wait for an absent member of a storage group.
+    #[serde(default)]
+    pub is_urgent: bool,
 }
 
 /// The state of compaction in one log group, as its leader sees it.

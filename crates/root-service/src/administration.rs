@@ -76,10 +76,12 @@ impl RootService {
         let map = replica.read_state().membership.map.clone();
         // The handshake has checked this too, but perhaps before the version was enabled.
         if format_version < map.format_version && !map.nodes.contains_key(&node) {
-            return Err(RpcError::Refused(format!(
+            return Err(format_error!(
+                InvalidArgument,
                 "the cluster has format version {}, but the node supports only {format_version}",
                 map.format_version
-            )));
+            )
+            .into());
         }
         if replica.read_state().membership.needs_registration(node, &heartbeat.info) {
             self.register_node(heartbeat).await?;

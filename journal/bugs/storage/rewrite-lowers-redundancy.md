@@ -17,7 +17,7 @@ in memory. A rewrite waits for its slowest member. A log group declines inline w
 
 **Tests.** `crates/server/tests/cluster/rewrites.rs`, and `a_required_member_gets_its_request_and_must_acknowledge_it`.
 
-## The postponement has two open regressions
+## The postponement caused two regressions
 
 An independent test of the fix stopped one of three storage nodes.
 
@@ -25,4 +25,5 @@ An independent test of the fix stopped one of three storage nodes.
   runs is about one stride. A burst of 20,000 such writes does the same without a fault, and did so before the fix. `a_block_with_many_strided_runs_needs_few_plans` is expected to fail.
 - Strided overwrites filled disks of 256 MiB, and writes failed for 17 to 35 s. A quorum suffices only at 5% of free space, and uploads stop at 3%.
 
-The fix stays, because the old bug lost data. Not tried yet: paging a plan by its runs, and accepting a quorum from 25% of free space or for a block near `max_plan_runs`.
+A quorum now suffices for the image of a block with 2,048 inputs or 32 MiB of overwritten data. The old bytes of such a block lose one copy until the repair, as before the fix.
+The test is `a_block_with_thousands_of_writes_is_compacted_during_an_outage`. The burst remains; paging a plan by its runs has not been tried.

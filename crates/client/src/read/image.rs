@@ -43,6 +43,15 @@ impl Snapshot {
         self.commit_shared_image(ranges, base, Vec::new()).await
     }
 
+    /// Like [`Self::commit_image`], but a quorum of each storage group suffices.
+    pub async fn commit_urgent_image(
+        &self,
+        ranges: &[ByteRange],
+        base: Option<&Self>,
+    ) -> Result<u64> {
+        self.write_image(ranges, base, Vec::new(), false).await
+    }
+
     /// Like [`Self::commit_image`], and also offers the image of this version to its `copies`.
     pub async fn commit_shared_image(
         &self,
@@ -52,7 +61,17 @@ impl Snapshot {
     ) -> Result<u64> {
         let (file, byte_count) = (self.file(), ranges.iter().map(|range| range.len()).sum::<u64>());
         check_rewrite(&file.session, file.key.group, byte_count.min(self.size()))?;
-        let mut builder = self.create_builder();
+        self.write_image(ranges, base, copies, true).await
+    }
+
+    async fn write_image(
+        &self,
+        ranges: &[ByteRange],
+        base: Option<&Self>,
+        copies: Vec<ImageCopy>,
+        is_rewrite: bool,
+    ) -> Result<u64> {
+        let mut builder = self.create_builder(is_rewrite);
         let mut windows = self.prefetch_windows(Vec::from(ranges).into_iter(), |window| {
             WriteRange::from_pairs(window.list_slices())
         });
@@ -65,7 +84,7 @@ impl Snapshot {
             builder.finish_record(self.file().session.compute_deadline()).await?;
         self.send_image(ranges, record.clone(), copies, &pieces).await?;
         match base {
-            Some(base) => base.commit_base_image(ranges, self, record, &pieces).await,
+            Some(base) => base.commit_base_image(ranges, self, record, &pieces, is_rewrite).await,
             None => Ok(count_piece_bytes(&record)),
         }
     }
@@ -77,9 +96,10 @@ impl Snapshot {
         latest: &Self,
         mut record: Record,
         shared_pieces: &RecordPieces,
+        is_rewrite: bool,
     ) -> Result<u64> {
         let rows: Vec<_> = record.runs.drain(..).flat_map(list_rows).collect();
-        let mut builder = self.create_builder();
+        let mut builder = self.create_builder(is_rewrite);
         for &range in ranges {
             let mut windows = self.prefetch_windows(iter::once(range), |window| window);
             while let Some(window) = windows.try_next().await? {
@@ -100,9 +120,9 @@ impl Snapshot {
         Ok(byte_count)
     }
 
-    fn create_builder(&self) -> RecordBuilder {
+    fn create_builder(&self, is_rewrite: bool) -> RecordBuilder {
         let mut builder = RecordBuilder::new(self.file().clone());
-        builder.cause = UploadCause::Image;
+        (builder.cause, builder.is_rewrite) = (UploadCause::Image, is_rewrite);
         builder
     }
 

@@ -23,6 +23,8 @@ use crate::lease::Lease;
 pub(crate) struct RecordBuilder {
     pub(crate) file: File,
     pub(crate) cause: UploadCause,
+    /// Whether the pieces need [more than a quorum](super::upload::rewrites).
+    pub(crate) is_rewrite: bool,
     packer: PiecePacker,
     lease: Option<Arc<Lease>>,
     pieces: SmallVec<[DurablePiece; 1]>,
@@ -42,6 +44,7 @@ impl RecordBuilder {
             packer: PiecePacker::new(file.session.options.piece_bytes),
             file,
             cause: UploadCause::Write,
+            is_rewrite: false,
             lease: None,
             pieces: SmallVec::new(),
             uploads: VecDeque::new(),
@@ -73,7 +76,9 @@ impl RecordBuilder {
         let mut last_piece = None;
         if let Some(data) = self.packer.take_piece() {
             let session = &self.file.session;
-            last_piece = Some(upload_piece(session, &lease, data, self.cause, deadline).await?);
+            last_piece = Some(
+                upload_piece(session, &lease, data, self.cause, self.is_rewrite, deadline).await?,
+            );
         }
         for upload in self.uploads {
             self.pieces.push(upload.await?);
@@ -85,7 +90,7 @@ impl RecordBuilder {
     }
 
     async fn start_upload(&mut self, data: Bytes) -> Result<()> {
-        let (session, cause) = (self.file.session.clone(), self.cause);
+        let (session, cause, is_rewrite) = (self.file.session.clone(), self.cause, self.is_rewrite);
         let max_bytes = session.options.max_concurrent_uploads * session.options.piece_bytes;
         while (self.uploads.len() + 1) * self.packer.get_piece_bytes() > max_bytes
             && let Some(oldest_upload) = self.uploads.pop_front()
@@ -94,7 +99,8 @@ impl RecordBuilder {
         }
         let deadline = session.compute_deadline();
         let lease = self.acquire_lease(deadline).await?;
-        let upload = async move { upload_piece(&session, &lease, data, cause, deadline).await };
+        let upload =
+            async move { upload_piece(&session, &lease, data, cause, is_rewrite, deadline).await };
         self.uploads.push_back(self.file.session.environment.spawn(upload));
         Ok(())
     }

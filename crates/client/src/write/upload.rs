@@ -60,17 +60,17 @@ pub(crate) struct DurablePiece {
     _guard: SequenceGuard,
 }
 
-/// Returns at a quorum. An image is a [rewrite](rewrites). Even if a quorum suffices for it, it waits
+/// Returns at a quorum, unless the piece is a [rewrite](rewrites). Even if a quorum suffices, an image waits
 /// for the last member unless that fails or is slow, so that compaction cannot outrun the slowest disk.
 pub(crate) async fn upload_piece(
     session: &Session,
     lease: &Arc<Lease>,
     data: Bytes,
     cause: UploadCause,
+    is_rewrite: bool,
     deadline: Instant,
 ) -> Result<DurablePiece> {
     let permit = session.upload_window.acquire_permit(data.len(), deadline).await?;
-    let is_rewrite = cause == UploadCause::Image;
     let piece = upload_without_permit(session, lease, data, cause, is_rewrite, deadline).await?;
     permit.record_success();
     Ok(piece)

@@ -69,7 +69,11 @@ fn a_connected_node_of_an_earlier_version_cannot_join() {
         let context = cluster.get_node(0).context();
         let info = cluster.get_map().nodes[&context.node_id].clone();
         let heartbeat = Heartbeat { node: NodeId(7), info, format_version: FORMAT_VERSION - 1 };
-        let result = context.call_group(GroupId::ROOT, &heartbeat).await;
-        assert!(format!("{result:?}").contains("the node supports only"), "{result:?}");
+        wait_until_resolved(async || {
+            let deadline = Instant::now() + Duration::from_secs(5);
+            let result = context.call_group_directly(GroupId::ROOT, &heartbeat, deadline).await;
+            Some(format!("{result:?}")).filter(|text| !text.contains("the node supports only"))
+        })
+        .await;
     });
 }

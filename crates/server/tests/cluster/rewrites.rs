@@ -103,6 +103,25 @@ fn a_postponed_rewrite_runs_once_the_member_returns_or_is_lost() {
 }
 
 #[test]
+fn a_block_with_thousands_of_writes_is_compacted_during_an_outage() {
+    let mut spec = create_storage_spec(3);
+    spec.settings.replacement_timeout = Duration::from_hours(1);
+    run_with_absent_node(spec, 5, async |_, _, file| {
+        let content = create_content(FILE_BYTES);
+        for offsets in Vec::from_iter((0..FILE_BYTES).step_by(400)).chunks(100) {
+            let write_byte = |&offset| file.write(offset as u64, vec![content[offset]].into());
+            try_join_all(offsets.iter().map(write_byte)).await.unwrap();
+        }
+        wait_until_resolved(async || {
+            let count = count_fragments(file).await;
+            (count > 2048).then(|| format!("the file has {count} fragments"))
+        })
+        .await;
+        assert_content(file).await;
+    });
+}
+
+#[test]
 fn a_rewrite_uses_a_group_without_the_absent_node() {
     let mut spec = create_storage_spec(5);
     spec.settings.replacement_timeout = Duration::from_hours(1);
