@@ -23,6 +23,8 @@ use crate::{Client, RequiredLocks};
 
 /// The changes within this time share one [`GetResultCount`]. It shortens the time for their retries.
 const RESULT_COUNT_TTL: Duration = Duration::from_millis(100);
+/// A change is repeated this often if it was refused because its count of results was outdated.
+const MAX_COUNT_REFRESH_COUNT: u32 = 10;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct DirectoryEntry {
@@ -304,8 +306,9 @@ impl Client {
             ChangeNamespace { request_id, known_result_count: 0, change, options, leases };
         let mut recent_count =
             self.session.result_count.lock().filter(|&(_, time)| time.elapsed() < RESULT_COUNT_TTL);
+        let mut refresh_count = 0;
         loop {
-            let known_result_count = match recent_count {
+            let known_result_count = match recent_count.take() {
                 Some((count, _)) => count,
                 None => self.fetch_result_count(deadline).await?,
             };
@@ -316,7 +319,8 @@ impl Client {
                 client.clone().cancel_change(request_id, known_result_count)
             });
             let result = router.call_group(GroupId::ROOT, &request, deadline).await;
-            let is_count_outdated = recent_count.take().is_some()
+            refresh_count += 1;
+            let is_count_outdated = refresh_count <= MAX_COUNT_REFRESH_COUNT
                 && matches!(
                     result,
                     Err(CallError { error: RpcError::ResultExpired, may_have_applied: false })

@@ -245,9 +245,8 @@ impl RootService {
                         self.wait_until(|namespace| !namespace.tree_removals.contains_key(id));
                     let message = "the servers are still removing the tree";
                     end.await.map_err(|_| RpcError::Interrupted(message.into()))?;
-                    if let Some(result) =
-                        self.read_namespace(find_result).map_err(describe_interruption)??
-                    {
+                    let result = self.read_namespace(find_result).flatten();
+                    if let Some(result) = result.map_err(describe_interruption)? {
                         break result?;
                     }
                 }
@@ -304,7 +303,9 @@ impl RootService {
     ) -> Result<Option<Result<AppliedChange>>, RpcError> {
         self.wait_for_queued_intent(file).await?;
         self.wait_until(|namespace| !namespace.is_pending(file)).await?;
-        self.read_namespace(|namespace| namespace.results.find_result(request))?
+        // This attempt may have been applied, so an expired result is no refusal.
+        let result = self.read_namespace(|namespace| namespace.results.find_result(request))?;
+        result.map_err(describe_interruption)
     }
 
     async fn hold_files(

@@ -16,3 +16,8 @@ Confirming the locks before the first buffered write was rejected. It costs a ro
 Copies and page faults of a read-write descriptor now also confirm the locks that were taken through it, as `read` does.
 
 **Cost.** Another client waits for up to 4.5 s for a silent mount. A stop waits for the end of an outage. Writers of one file with different locks wait for each other's commits.
+
+## The checker of promises did not know the report by a later `fsync`
+
+Since only an `fsync` consumes the report of a loss, a program that has seen it in `write` or `close` gets it once more from the next `fsync` of that file. The checker called four such errors
+unexplained. It now accepts exactly the first `fsync` of a mount and file after an explained loss of another descriptor with the same error, and a planted error checks a later one.

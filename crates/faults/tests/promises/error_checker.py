@@ -38,6 +38,23 @@ def is_buffer_lost(call, calls, event):
     return has_uncommitted_write and event["start"] < call["end"]
 
 
+def is_unreported_loss_pending(call, calls, events):
+    """Whether `call` is the first `fsync` of its mount and file since another descriptor lost its buffer."""
+    earlier_calls = [
+        other for other in calls if other["role"] == call["role"] and other["start"] < call["start"]
+    ]
+    last_fsync_start = max(
+        (other["start"] for other in earlier_calls if other["kind"] == "fsync"), default=0
+    )
+    return any(
+        other.get("error") == call["error"]
+        and other.get("descriptor", call["descriptor"]) != call["descriptor"]
+        and other["start"] > last_fsync_start
+        and any(is_buffer_lost(other, calls, event) for event in events)
+        for other in earlier_calls
+    )
+
+
 def is_mount_error_explained(call, calls, events):
     error, mount = call["error"], call.get("mount", call["role"])
     events = [event for event in events if event["target"] == mount]
@@ -56,6 +73,8 @@ def is_mount_error_explained(call, calls, events):
     if "descriptor" not in call:
         # Such a call opens, writes and closes a file.
         return call.get("has_writes") and any(is_concurrent(call, event) for event in losses)
+    if call["kind"] == "fsync" and is_unreported_loss_pending(call, calls, losses):
+        return True
     follows_failed_write = call["kind"] == "close" and any(
         other.get("descriptor") == call["descriptor"]
         and other["kind"] in MUTATIONS

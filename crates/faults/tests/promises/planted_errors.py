@@ -130,6 +130,17 @@ def list_corruptions(events):
         )
         return {"error": "EIO"} if is_late else None
 
+    def repeat_loss_report(call, calls):
+        """Fails an fsync although the previous one of its mount has succeeded since the last fault."""
+        ends = [event["end"] for event in losses if event["start"] < call["end"]]
+        fsyncs = filter(select_calls(role=call["role"], kind="fsync", error=None), calls)
+        is_late = any(
+            max(ends, default=math.inf) < other["start"] < call["start"]
+            and other["descriptor"] == call["descriptor"]
+            for other in fsyncs
+        )
+        return {"error": "EIO"} if is_late else None
+
     # fmt: off
     return [
         ("lost write in the final read", "P1", "hot2", select_whole_reads(role="final"), add_to_value("version", -5)),
@@ -177,6 +188,7 @@ def list_corruptions(events):
         ("hang without a kill", "Errors", "quiet", select_whole_reads(), set_values(error="NoResponse")),
         ("replaced file is unusable", "Errors", "trash", select_calls(kind="read", role="changes"), set_values(error="NotFoundError")),
         ("EIO after a later success", "Errors", "buffered1", select_writes(role="writeback"), delay_error),
+        ("loss reported after a successful fsync", "Errors", "buffered", select_calls(role="writeback", kind="fsync", error=None), repeat_loss_report),
         ("EIO of unlink without a crash", "Errors", "trash", select_calls(kind="remove"), set_values(kind="unlink", mount="writeback2", error="EIO")),
         *tree_checker.PLANTED_ERRORS,
     ]
