@@ -196,20 +196,7 @@ def test_a_removed_link_to_a_tag_is_not_absent(fs, client, directory, run):
         fs.cat_file(f"{link}/0")
 
 
-@pytest.mark.parametrize(
-    "kind",
-    [
-        "file",
-        pytest.param(
-            "link",
-            marks=pytest.mark.xfail(
-                strict=True,
-                raises=piecelog.InvalidArgumentError,
-                reason="the client recreates a link with an ordinary change",
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("kind", ["file", "link"])
 def test_the_trash_restores_an_entry_that_is_named_like_a_selector(fs, client, run, kind):
     client.set_trash_policy(run, retention=3600, all_files=True)
     entry = f"{run}/@daily"

@@ -10,4 +10,4 @@
 
 **Still open.** `trash restore` cannot recreate such a name for a symbolic link, an empty directory or a further hard link, since it sends ordinary changes for them. A missing `@types/x` in a directory with tags gives `VersionNotFound` instead of `NotFound`.
 
-**Tests.** `test_a_restore_creates_an_entry_that_is_named_like_a_selector`, `test_the_trash_restores_an_entry_that_is_named_like_a_selector`. Its case `link` and `test_a_missing_name_with_a_leading_at_sign_is_not_found` are expected to fail.
+**Tests.** `test_a_restore_creates_an_entry_that_is_named_like_a_selector`, `test_the_trash_restores_an_entry_that_is_named_like_a_selector`. Links are restored too since the trash follows no links. `test_a_missing_name_with_a_leading_at_sign_is_not_found` is expected to fail.
