@@ -308,7 +308,7 @@ impl Client {
             self.session.result_count.lock().filter(|&(_, time)| time.elapsed() < RESULT_COUNT_TTL);
         let mut refresh_count = 0;
         loop {
-            let known_result_count = match recent_count.take() {
+            let known_result_count = match recent_count {
                 Some((count, _)) => count,
                 None => self.fetch_result_count(deadline).await?,
             };
@@ -320,7 +320,10 @@ impl Client {
             });
             let result = router.call_group(GroupId::ROOT, &request, deadline).await;
             refresh_count += 1;
-            let is_count_outdated = refresh_count <= MAX_COUNT_REFRESH_COUNT
+            // A leader of format 4 can also give this refusal to an attempt that it has applied.
+            let is_count_outdated = (recent_count.take().is_some()
+                || router.get_map().has_format_version(5))
+                && refresh_count <= MAX_COUNT_REFRESH_COUNT
                 && matches!(
                     result,
                     Err(CallError { error: RpcError::ResultExpired, may_have_applied: false })

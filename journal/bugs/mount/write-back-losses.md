@@ -20,4 +20,4 @@ Copies and page faults of a read-write descriptor now also confirm the locks tha
 ## The checker of promises did not know the report by a later `fsync`
 
 Since only an `fsync` consumes the report of a loss, a program that has seen it in `write` or `close` gets it once more from the next `fsync` of that file. The checker called four such errors
-unexplained. It now accepts exactly the first `fsync` of a mount and file after an explained loss of another descriptor with the same error, and a planted error checks a later one.
+unexplained. It now accepts exactly the first `fsync` of a mount and file after an explained loss of another descriptor with the same error, unless an `fsync` of that descriptor has reported it, and a planted error checks a later one.

@@ -38,6 +38,10 @@ def is_buffer_lost(call, calls, event):
     return has_uncommitted_write and event["start"] < call["end"]
 
 
+def is_own_loss(call, calls, events):
+    return "error" in call and any(is_buffer_lost(call, calls, event) for event in events)
+
+
 def is_unreported_loss_pending(call, calls, events):
     """Whether `call` is the first `fsync` of its mount and file since another descriptor lost its buffer."""
     earlier_calls = [
@@ -46,11 +50,16 @@ def is_unreported_loss_pending(call, calls, events):
     last_fsync_start = max(
         (other["start"] for other in earlier_calls if other["kind"] == "fsync"), default=0
     )
+    reported_descriptors = {call["descriptor"]} | {
+        other["descriptor"]
+        for other in earlier_calls
+        if other["kind"] == "fsync" and is_own_loss(other, calls, events)
+    }
     return any(
         other.get("error") == call["error"]
-        and other.get("descriptor", call["descriptor"]) != call["descriptor"]
+        and other.get("descriptor", call["descriptor"]) not in reported_descriptors
         and other["start"] > last_fsync_start
-        and any(is_buffer_lost(other, calls, event) for event in events)
+        and is_own_loss(other, calls, events)
         for other in earlier_calls
     )
 

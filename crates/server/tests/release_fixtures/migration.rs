@@ -50,8 +50,16 @@ async fn verify_redundancy(cluster: &Cluster<'_>, client: &Client) {
     cluster.wait_until_ready().await;
     let report = verify_path(client, "/", drop).await.unwrap();
     assert!(report.is_success() && report.unreachable_nodes.is_empty(), "{report}");
-    piecelog_admin::fetch_settings(client).await.unwrap();
-    assert_eq!(client.router().get_map().format_version, FORMAT_VERSION);
+    wait_for_current_format(client).await;
+}
+
+async fn wait_for_current_format(client: &Client) {
+    let deadline = Instant::now() + Duration::from_secs(30);
+    while client.router().get_map().format_version != FORMAT_VERSION {
+        assert!(Instant::now() < deadline, "format version {FORMAT_VERSION} is not enabled");
+        sleep(Duration::from_millis(200)).await;
+        piecelog_admin::fetch_settings(client).await.unwrap();
+    }
 }
 
 #[test]
@@ -184,7 +192,7 @@ fn check_power_losses(node_index: usize, remainder: u64) {
             drop(starts);
             eprintln!("the power failed at operation {operation_count}");
             cluster.start_nodes(ALL_NODES).await;
-            verify_cluster(cluster, &archive.manifest).await;
+            wait_for_current_format(&verify_cluster(cluster, &archive.manifest).await).await;
             is_migrated
         });
         if is_migrated {
